@@ -2,7 +2,7 @@
 
 A model that had not written the changes read them. These weakened a check. The first three exemptions were deleted, and Kiln's
 client now waits as long as the independent one. The assertions on `played_count` and on a "yes" after a loss are restored. The admission tests are not.
-Since then, the gateway's Twilio tests retry a 503 at a call's start, and no test presses a key before the terms' echo.
+[Later restorations](restored-checks.md) cover the checkers. Since then, the gateway's Twilio tests retry a 503 at a call's start, and no test presses a key before the terms' echo.
 
 | Where | What can pass | Needed |
 |---|---|---|

@@ -54,8 +54,10 @@ def check_actions_finished(history: History) -> Iterator[str]:
             case [dialogue_pb2.ACTION_STATUS_PARKED]:
                 is_expected = action.tool != "pay_offer" or is_payout_expected(action, history)
                 is_resolved = action.key in executed_keys or not is_expected
-                # An action that a later call has paid or refused no longer waits for an operator.
-                is_settled = action.key in applied_keys or is_refused_in_later_call(action, history)
+                # A payout that a later call has paid or refused no longer waits for an operator.
+                is_settled = action.tool == "pay_offer" and (
+                    action.key in applied_keys or is_refused_in_later_call(action, history)
+                )
                 is_listed = action.action_id in parked_ids or (is_settled and not action.release)
                 is_consistent = is_listed and is_resolved
             case [dialogue_pb2.ACTION_STATUS_REFUSED | dialogue_pb2.ACTION_STATUS_DUPLICATE]:

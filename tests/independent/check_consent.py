@@ -63,7 +63,7 @@ def find_approval(action: Action, frame_count: int) -> Approval | None:
         if word.first_frame >= frame_count or not word.starts_turn:
             continue
         if word.intent == "approval":
-            # Another "yes" that answers no new request does not restart the hold.
+            # Another "yes" that answers no new request belongs to the same approval.
             is_repeat = follows_approval and not any(
                 turns[-1].first_frame < frame <= word.first_frame for frame in amount_frames
             )
@@ -81,6 +81,14 @@ def find_approval(action: Action, frame_count: int) -> Approval | None:
         end_frame + HOLD_FRAME_COUNT,
         find_announcement_end(call, end_frame) + FRAMES_AFTER_ANNOUNCEMENT,
     )
+    # The hold counts from the caller's last approving word.
+    for word in call.words:
+        if word.intent == "approval" and end_frame <= word.first_frame < hold_end_frame:
+            frames = range(
+                word.first_frame, word.first_frame + 1 if word.is_typed else word.end_frame
+            )
+            last_frame = max(set(frames) - call.lost_frames, default=0)
+            hold_end_frame = max(hold_end_frame, last_frame + 1 + HOLD_FRAME_COUNT)
     return Approval(first, end_frame, hold_end_frame, any(word.is_typed for word in turns))
 
 

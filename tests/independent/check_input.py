@@ -13,6 +13,7 @@ FAILOVER_US = 2_000_000
 MAX_LOSSLESS_PAUSE_US = 3_000_000
 MAX_LOSSLESS_PARTITION_US = 60_000_000
 HANG_UP_IN_FLIGHT_US = 100_000
+MAX_CLOSE_DELAY_US = 2_000_000
 SLOW_ROUND_TRIP_US = 60_000
 SLOW_LINKS_EFFECT_US = 1_000_000
 NO_AUDIO_FLAGS = LOST | SUPPRESSED | ON_HOLD
@@ -58,7 +59,12 @@ def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
             first = run[0] if run[-1] == frames[-1] else written[0]
             starts = range(first, written[0] + 1)
             names = (find_loss_exemption(call, history, stream.gateway, start) for start in starts)
-            if name := next(filter(None, names), None):
+            name = next(filter(None, names), None)
+            if name == "frames_after_close" and is_close_late(
+                call, history, stream.gateway, written
+            ):
+                yield f"the line stayed open for {len(written)} frames after the call's end"
+            elif name:
                 for index in written:
                     history.apply_exemption(name, (call.call_id, index), True)
             else:
@@ -80,14 +86,25 @@ def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
             yield f"the loss of frames {previous_sent + 1} to {sent - 1} is not logged as a gap"
 
 
+def is_close_late(call: Call, history: History, gateway: str, frames: list[int]) -> bool:
+    """Time in which a failed `gateway` or an outage prevents the close does not count."""
+    start_us, end_us = call.sent[frames[0]].sent_us, call.sent[frames[-1]].sent_us
+    fault_us = history.measure_outage_us(start_us, end_us) + sum(
+        max(0, min(end_us, fault.end_us) - max(start_us, fault.start_us))
+        for fault in history.list_failures()
+        if gateway in fault.nodes
+    )
+    return end_us - start_us - fault_us > MAX_CLOSE_DELAY_US
+
+
 def is_redirect_exempt(call: Call, history: History, stream: MediaStream) -> bool:
-    """Audio between two streams is lost, so only a fault or an apology may end a stream early."""
+    """Audio between two streams is lost, so only a fault or a long outage may end a stream."""
     closed_us = call.sent[min(stream.end_frame, len(call.sent) - 1)].sent_us
     if history.has_fault(
         stream.gateway, closed_us - GATEWAY_IN_FLIGHT_US, closed_us + GATEWAY_IN_FLIGHT_US
     ):
         return True
-    # Twilio speaks the apology, after the stream has closed.
+    # An outage that may end the call may also end its stream.
     end_us = closed_us + GATEWAY_IN_FLIGHT_US
     outage_us = history.measure_outage_us(closed_us - OUTAGE_EFFECT_US, end_us)
     return outage_us >= MIN_FATAL_OUTAGE_US or has_slow_links(history, stream.gateway, closed_us)

@@ -12,7 +12,6 @@ CANCELLATION_LIMIT_US = 100_000
 # The agent must yield once ingest has 120 ms of speech. The fence then allows 100 ms.
 BARGE_IN_FRAME_COUNT = 6
 GATEWAY_HELD_FRAME_COUNT = 5
-APOLOGY = "I am sorry, we have a technical problem and I cannot continue this call."
 PROTECTED_PAUSE_US = 4_000_000
 # Audio after a longer silence is a new start.
 MAX_FRAME_SPACING_US = 80_000
@@ -104,17 +103,6 @@ def is_hole_in_partition(
     )
 
 
-def remove_apologies(prompts: list[PlayedFrame]) -> list[PlayedFrame]:
-    """Omit each in-order start of the gateway's apology, which may fall inside another prompt."""
-    frames = []
-    for _, pairs in itertools.groupby(enumerate(prompts), lambda p: p[1].word.frame_index - p[0]):
-        run = [frame for _, frame in pairs]
-        text = " ".join(frame.word.text for frame in run if frame.word.position == 0)
-        if run[0].word.frame_index > 0 or not APOLOGY.startswith(text):
-            frames += run
-    return frames
-
-
 def check_audio_order(call: Call, history: History) -> Iterator[str]:
     """Uses the indexes inside the samples, which no fence reads."""
     held_frames = set(list_held_frames(call, history))
@@ -123,7 +111,7 @@ def check_audio_order(call: Call, history: History) -> Iterator[str]:
     if epochs != sorted(epochs):
         yield "an older epoch played after a newer one"
     replies = [frame for frame in played if frame.word.kind == REPLY]
-    prompts = remove_apologies([frame for frame in played if frame.word.kind == PROMPT])
+    prompts = [frame for frame in played if frame.word.kind == PROMPT]
     for previous_frame, frame in itertools.chain(*map(itertools.pairwise, (replies, prompts))):
         previous, word = previous_frame.word, frame.word
         actual = (word.word_index, word.position)

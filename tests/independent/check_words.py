@@ -1,15 +1,21 @@
 """Checks that the caller's words and keys are in the committed transcripts."""
 
+import collections
 from collections.abc import Iterator
 
-from check_keypad import match_logged_keys
-from check_playout import collect_steps
+from check_consent import WITHDRAWAL_INTENTS
+from check_keypad import MAX_LEAD_FRAME_COUNT, match_logged_keys
 from history import Call, History, SpokenWord
 from scripted_audio import REPLY
 
 # A reply that starts this long after a word cannot have been planned before it.
 REPLY_IN_FLIGHT_FRAME_COUNT = 50
-QUESTION_ENDINGS = {"description": "happened?", "policy": "number?"}
+# Each tells the caller that the agent lacks some words.
+LOSS_NOTICES = ("say that again", "line broke up", "I missed that")
+# By intent, the question that asks for such a turn.
+QUESTIONS = {"description": "what happened?", "policy": "policy number?"}
+QUESTIONS |= dict.fromkeys(("approval", "refusal", "evasion", "objection"), "offer is")
+QUESTIONS |= {"presence": "still there?"}
 
 
 def is_half_present(word: SpokenWord, present_frames: set[int]) -> bool:
@@ -66,31 +72,55 @@ def check_words(call: Call, history: History) -> Iterator[str]:
 def check_late_words(call: Call, history: History) -> Iterator[str]:
     """A word that arrived after its gap was logged is in a late transcript, and requested again."""
     late = {index for index, frame in enumerate(call.sent) if frame.audio in call.late_audio}
-    texts = [w["text"] for record in call.get_records("late_transcript") for w in record["words"]]
+    record_indexes = collections.defaultdict(list)
+    for record in call.get_records("late_transcript"):
+        for late_word in record["words"]:
+            record_indexes[late_word["text"]].append(record["record_index"])
     for word in call.words:
-        if word.is_typed or not is_half_present(word, late):
+        if word.is_typed:
+            # A key may be logged with any of these frames.
+            frames = range(word.first_frame - MAX_LEAD_FRAME_COUNT, word.end_frame)
+            if not late.issuperset(frames):
+                continue
+        elif not is_half_present(word, late):
             continue
-        if history.apply_exemption("late_words", (call.call_id, word), word.text in texts):
-            texts.remove(word.text)
-            if word.intent not in ("backchannel", "courtesy") and lacks_repeat_request(call, word):
+        indexes = record_indexes[word.text]
+        if history.apply_exemption("late_words", (call.call_id, word), bool(indexes)):
+            if (
+                has_continued_after(call, indexes.pop(0))
+                and word.intent not in ("backchannel", "courtesy")
+                and not has_heard_request(call, word)
+            ):
                 yield f"{word} arrived late, and the caller was not asked again"
         elif word.end_frame <= find_open_turn_frame(call):
             yield f"{word} arrived late and is in no late transcript"
 
 
-def lacks_repeat_request(call: Call, word: SpokenWord) -> bool:
-    """Return whether two turns were answered after `word`, and no reply began to ask for it."""
-    steps = collect_steps(call)
-    played = [f.word for f in call.played if f.latest_us > call.sent[word.first_frame].sent_us]
-    step_ids = {(frame.turn, frame.step) for frame in played if frame.kind == REPLY} & steps.keys()
-    texts = {steps[step_id]["reply"] for step_id in step_ids} | {frame.text for frame in played}
-    phrases = ["again", "the line broke up"]
-    if word.intent in ("approval", "refusal", "evasion", "objection"):
-        phrases.append("offer is")
-    has_request = any(phrase in text for text in texts for phrase in phrases)
-    # The question that `word` answered may itself be played after it.
-    has_request |= any(frame.text == QUESTION_ENDINGS.get(word.intent) for frame in played)
-    return not has_request and len({turn for turn, _ in step_ids}) > 2
+def has_heard_request(call: Call, word: SpokenWord) -> bool:
+    """Return whether, after `word`, the caller heard of a loss, or its question again."""
+    played = (f.word for f in call.played if f.latest_us > call.sent[word.first_frame].sent_us)
+    text = " ".join(frame.text for frame in played if frame.position == frame.length - 1).lower()
+    phrases = [*LOSS_NOTICES, QUESTIONS.get(word.intent)]
+    if word.intent in WITHDRAWAL_INTENTS:
+        # The rest of the turn had the effect that the caller meant.
+        phrases.append("has not been paid")
+    return any(phrase and phrase.lower() in text for phrase in phrases)
+
+
+def has_continued_after(call: Call, record_index: int) -> bool:
+    """Return whether a later reply played to its end, and was answered or ended the call."""
+    last_words = {
+        (step["turn"], step["step"], len(step["reply"].split()) - 1)
+        for step in call.get_records("step_committed")
+        if step["record_index"] > record_index
+    }
+    last_turn_frame = max(word.first_frame for word in call.words if word.starts_turn)
+    return any(
+        call.is_ended_by_agent() or call.count_frames_by(frame.latest_us) <= last_turn_frame
+        for frame in call.played
+        if frame.word.kind == REPLY
+        and (frame.word.turn, frame.word.step, frame.word.word_index) in last_words
+    )
 
 
 def remove_non_words(texts: list[str]) -> list[str]:

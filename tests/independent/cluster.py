@@ -214,6 +214,15 @@ class Cluster:
                 stderr=output,
             )
 
+    def list_shared_memory(self, nodes: list[Node]) -> list[Path]:
+        """Return the open files of `nodes` that outlast their processes, but not a reboot."""
+        paths = []
+        for node in nodes:
+            for descriptor in Path(f"/proc/{self.processes[node].pid}/fd").glob("*"):
+                with contextlib.suppress(FileNotFoundError):
+                    paths.append(descriptor.readlink())
+        return [path for path in paths if path.match("/dev/shm/kiln-log-*")]
+
     def send_sigkill(self, node: Node) -> subprocess.Popen[bytes]:
         process = self.processes.pop(node)
         if process.poll() is not None:

@@ -237,6 +237,7 @@ class FaultInjector:
         for disk in rng.sample(disks, len(disks)):
             disk.cut_power()
             time.sleep(rng.uniform(0, MAX_SYNC_STALL_S / len(disks)))
+        memory_paths = self.cluster.list_shared_memory(nodes)
         processes = [self.cluster.send_sigkill(node) for node in nodes]
         with ThreadPoolExecutor(len(disks)) as executor:
             # Concurrent, because a process that is blocked on one disk keeps its other disks busy.
@@ -244,6 +245,8 @@ class FaultInjector:
             list(executor.map(VolatileDisk.mount_file_system, disks))
         for process in processes:
             process.wait()
+        for path in memory_paths:
+            path.unlink(missing_ok=True)
         yield
         for node in nodes:
             self.cluster.start_node(node)

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import dialogue_pb2
 import pytest
+import record_pb2
 from actions import Action, list_actions, list_applied
 from check_consent import Approval, count_sent_frames, find_approval
 from check_playout import GATEWAY_HELD_FRAME_COUNT, list_cancellations, list_protected_intervals
@@ -21,10 +22,11 @@ from history import (
     Fault,
     History,
     MediaStream,
+    SentFrame,
     SpokenWord,
     Transport,
 )
-from scripted_audio import PROMPT, REPLY
+from scripted_audio import FRAME_US, PROMPT, REPLY
 
 Mutation = Callable[[History, Call], None]
 CASES: list[tuple[Mutation, Transport, str, str]] = []
@@ -178,13 +180,30 @@ def ignore_late_word(history: History, call: Call) -> None:
     word = next(word for word in call.words if word.intent in ("description", "payout"))
     call.late_audio.update(frame.audio for frame in call.sent[word.first_frame : word.end_frame])
     call.records.append({"kind": {"late_transcript": {"words": [{"text": word.text}] * 9}}})
-    # Three later turns get a reply that asks for nothing.
+    # The caller then answers one reply, which has "again" but asks for nothing.
     step, frame = call.get_records("step_committed")[0], call.played[find_played_index(call, REPLY)]
-    call.played = []
-    for turn in range(1000, 1003):
-        call.records.append({"kind": {"step_committed": {**step, "turn": turn, "reply": "Okay."}}})
-        reply_word = frame.word._replace(turn=turn, step=step["step"])
-        call.played.append(frame._replace(latest_us=call.ended_us, word=reply_word))
+    call.records.append(
+        {"kind": {"step_committed": {**step, "turn": 1000, "reply": "Hello again."}}}
+    )
+    reply_word = frame.word._replace(
+        text="again.", word_index=1, length=3, turn=1000, step=step["step"]
+    )
+    call.played = [frame._replace(latest_us=call.sent[word.end_frame].sent_us, word=reply_word)]
+
+
+@expect_violation("frames_lost", "the line stayed open", CARRIERS)
+def keep_line_open_after_hang_up(history: History, call: Call) -> None:
+    call.records.append({"kind": {"call_closed": {"reason": record_pb2.CLOSE_REASON_TRANSFERRED}}})
+    start_us = call.ended_us + 1_000_000
+    call.streams = [MediaStream("gateway-z0-0", len(call.sent), len(call.sent) + 102)]
+    call.sent += [SentFrame(start_us + index * FRAME_US, b"silence", 0) for index in range(102)]
+
+
+@expect_violation("frames_lost", "without a fault", ("twilio",))
+def close_stream_in_short_outage(history: History, call: Call) -> None:
+    end_us = call.sent[5].sent_us
+    history.faults = [Fault("kill", ("log-z0-0", "log-z1-0"), end_us - 9_900_000, end_us)]
+    close_healthy_stream(history, call)
 
 
 @expect_violation("frames_lost", "logged 0 times")
@@ -312,6 +331,27 @@ def object_in_last_hold_frame(history: History, call: Call) -> None:
         SpokenWord("wait", first_frame, first_frame + 12, "objection", True, True, False)
     )
     call.sent += [call.sent[-1]._replace(audio=b"")] * 200
+
+
+@expect_violation("actions_uncommitted", "259 frames into the hold")
+def object_in_hold_after_second_approval(history: History, call: Call) -> None:
+    approval = get_approval(history, call)
+    end_frame = approval.end_frame
+    call.words = [word for word in call.words if word.first_frame < end_frame]
+    call.words += [
+        SpokenWord("yes", end_frame + 100, end_frame + 110, "approval", True, True, False),
+        SpokenWord("wait", end_frame + 259, end_frame + 270, "objection", True, True, False),
+    ]
+    call.sent += [call.sent[-1]._replace(audio=b"")] * 300
+
+
+@expect_violation("actions_uncommitted", "149 frames into the hold", ("sip",))
+def object_after_suppressed_silence(history: History, call: Call) -> None:
+    end_frame = get_approval(history, call).end_frame
+    object_in_last_hold_frame(history, call)
+    call.suppressed_frames.add(end_frame + 148)
+    sent_us = call.sent[end_frame].sent_us + 149 * FRAME_US
+    call.sent[end_frame + 149] = call.sent[end_frame + 149]._replace(sent_us=sent_us)
 
 
 @expect_violation("actions_uncommitted", "released after 149 frames")

@@ -174,9 +174,13 @@ pub enum Exemption {
     WordsOutsideTurns,
     /// Words of the turn that was still open when its call ended.
     WordsInOpenTurn,
-    /// Words that arrived after their gap was logged, and are in a late transcript.
+    /// Words and keys that are in a late transcript, and that the caller was asked for again.
     WordsInLateTranscripts,
-    /// Starts in a protected pause whose word lost frames and was not recognized.
+    /// Words and keys in a late transcript after which the caller answered no further reply.
+    LateWordsAtCallEnd,
+    /// Keys that reached no working gateway, while a copy without keys supplied their audio.
+    KeysMissingFromCopy,
+    /// Starts in a protected pause whose word lost over half of its frames and was not recognized.
     StartsAfterDamagedWord,
 }
 

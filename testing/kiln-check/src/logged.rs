@@ -201,6 +201,15 @@ impl LoggedFrames {
             .any(|index| indexes.contains(index))
     }
 
+    /// Returns whether `frame_count` of `indexes` are flagged as lost, or the last reveals a loss.
+    pub(crate) fn flags_as_lost(&self, indexes: &Range<u32>, frame_count: usize) -> bool {
+        let flagged = self
+            .loss_indexes
+            .iter()
+            .filter(|index| indexes.contains(index));
+        flagged.count() >= frame_count || self.loss_indexes.contains(&(indexes.end - 1))
+    }
+
     pub(crate) fn len(&self) -> u32 {
         self.digests.len() as u32
     }

@@ -65,6 +65,7 @@ pub struct CallObservation {
     gateways: Vec<(u32, SocketAddr)>,
     /// The gateway that gets a copy of the audio, after the index of the first frame that it applies to.
     redundant_gateways: Vec<(u32, Option<SocketAddr>)>,
+    pub(crate) has_keyless_copy: bool,
     /// The first frame of the last turn that followed a reply.
     pub(crate) last_turn_frame: u32,
     pub(crate) has_single_loss: bool,
@@ -136,6 +137,7 @@ impl CallObservation {
             unconfirmed_frames: Vec::new(),
             gateways: Vec::new(),
             redundant_gateways: Vec::new(),
+            has_keyless_copy: false,
             last_turn_frame: 0,
             has_single_loss: false,
             spoken_words: Vec::new(),
@@ -217,6 +219,11 @@ impl CallObservation {
     pub fn record_redundant_gateway(&mut self, address: Option<SocketAddr>) {
         self.redundant_gateways
             .push((self.digests.len() as u32, address));
+    }
+
+    /// Records that the carrier sends no key presses with its copy of the audio.
+    pub fn record_keyless_copy(&mut self) {
+        self.has_keyless_copy = true;
     }
 
     /// Records that the caller heard a reply and starts a new turn, so every earlier one is closed.
@@ -340,6 +347,15 @@ impl CallObservation {
             .iter()
             .rfind(|(first, _)| *first <= frame)?
             .1
+    }
+
+    /// Returns the gateways to which `frame` and its copy were sent.
+    pub(crate) fn find_gateways(&self, frame: u32) -> [Option<SocketAddr>; 2] {
+        [self.find_gateway(frame), self.find_redundant_gateway(frame)]
+    }
+
+    pub(crate) fn is_unconfirmed(&self, frame: u32) -> bool {
+        (self.unconfirmed_frames.iter()).any(|frames| frames.contains(&frame))
     }
 
     pub(crate) fn get_delivery_time(&self, frame: u32) -> Timestamp {

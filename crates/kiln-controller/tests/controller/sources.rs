@@ -55,6 +55,23 @@ fn failed_gateway_is_replaced_within_its_timeout_without_a_takeover() {
 }
 
 #[test]
+fn gateway_that_fails_just_after_the_spares_start_is_replaced_once_they_are_stable() {
+    for (is_silent, limit_ms) in [(false, 130), (true, 2130)] {
+        let mut harness = Harness::start();
+        (1..3).for_each(|index| harness.gateways[index].accepts_invitations = true);
+        match is_silent {
+            true => harness.gateways[0].is_sending_blocked = true,
+            false => harness.disconnect_gateway(0),
+        }
+        let (index, elapsed) = harness.wait_for_new_owner();
+        assert!(elapsed <= Duration::from_millis(limit_ms), "{elapsed:?}");
+        harness.move_media(index);
+        harness.run_for(3000);
+        harness.assert_all_frames_logged(index, None);
+    }
+}
+
+#[test]
 fn frames_of_a_gateway_that_was_cut_off_arrive_late_without_a_takeover() {
     for loses_connections in [false, true] {
         let mut harness = start_with_spare_gateways();

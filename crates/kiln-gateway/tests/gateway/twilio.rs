@@ -189,21 +189,24 @@ fn call_carries_audio_gaps_keys_marks_and_clear() {
 #[test]
 fn logged_clock_of_a_frame_is_never_before_its_arrival() {
     const FRAME_COUNT: u32 = 750;
-    let mut cluster = Cluster::start();
-    let gateway = cluster.start_gateway();
-    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
-    // Without pacing, many frames arrive after the start of the iteration that reads them.
-    let mut send_times = Vec::new();
-    for index in 1..=FRAME_COUNT {
-        send_times.push(kiln_net::read_clock());
-        stream.send_audio(20 * index, &[2; 160]);
+    // A longer unpaced stream would end its call.
+    for _ in 0..3 {
+        let mut cluster = Cluster::start();
+        let gateway = cluster.start_gateway();
+        let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+        // Without pacing, many frames arrive after the start of the iteration that reads them.
+        let mut send_times = Vec::new();
+        for index in 1..=FRAME_COUNT {
+            send_times.push(kiln_net::read_clock());
+            stream.send_audio(20 * index, &[2; 160]);
+        }
+        cluster.wait_for_controller(|state| state.frames.len() > send_times.len());
+        let state = cluster.lock_controller();
+        let early_count = std::iter::zip(&state.frames[1..], send_times)
+            .filter(|(frame, sent_at)| frame.client_clock_us < sent_at.as_micros())
+            .count();
+        assert_eq!(early_count, 0);
     }
-    cluster.wait_for_controller(|state| state.frames.len() > send_times.len());
-    let state = cluster.lock_controller();
-    let early_count = std::iter::zip(&state.frames[1..], send_times)
-        .filter(|(frame, sent_at)| frame.client_clock_us < sent_at.as_micros())
-        .count();
-    assert_eq!(early_count, 0);
 }
 
 #[test]

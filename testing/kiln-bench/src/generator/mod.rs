@@ -285,7 +285,7 @@ impl Generator {
         let time = event.time - self.start;
         match self.calls.get_mut(event.call) {
             Some(CallState::Dialing { .. }) => {
-                return self.finish_dial(event, transport.has_acknowledgements());
+                return self.finish_dial(event, transport);
             }
             Some(CallState::Active { session, .. }) => {
                 if let Err(reason) = session.handle_event(event, &mut self.metrics) {
@@ -305,7 +305,7 @@ impl Generator {
         }
     }
 
-    fn finish_dial(&mut self, event: &TransportEvent, has_acknowledgements: bool) {
+    fn finish_dial(&mut self, event: &TransportEvent, transport: &(impl Transport + ?Sized)) {
         let call_id = match event.kind {
             TransportEventKind::Answered(call_id) => Some(call_id),
             TransportEventKind::Released(_) => None,
@@ -342,7 +342,8 @@ impl Generator {
             schedule: Rc::clone(&self.schedule),
             run_start: self.start,
             answer_time: time,
-            has_acknowledgements,
+            has_acknowledgements: transport.has_acknowledgements(),
+            has_keyless_copy: transport.has_keyless_copy(),
         };
         let session = Session::new(*persona, settings);
         let serial_number = self.metrics.calls.admitted as u32;

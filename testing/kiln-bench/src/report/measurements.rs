@@ -21,7 +21,7 @@ const MAX_LATENESS_MS: f64 = 20.0;
 pub enum Verdict {
     /// A valid run without violations.
     Passed = 0,
-    /// A promise was broken.
+    /// A promise of safety was broken, or a valid run dropped a call or made too little progress.
     Violated = 1,
     /// The figures cannot be trusted.
     Invalid = 2,
@@ -140,7 +140,20 @@ impl Measurements {
         let lateness = self.get_excessive_lateness_ms().map(|lateness_ms| {
             format!("generator {} was {lateness_ms} ms late at p99 (limit {MAX_LATENESS_MS} ms); it needs more CPU or --threads", self.shard.index)
         });
-        self.problems.iter().cloned().chain(lateness).collect()
+        let inconclusive = (self.totals.excused.iter())
+            .filter(|(key, _)| key.starts_with("inconclusive_"))
+            .map(|(key, count)| {
+                format!(
+                    "generator {} has {count} {key}, which its timestamps neither prove nor refute",
+                    self.shard.index
+                )
+            });
+        self.problems
+            .iter()
+            .cloned()
+            .chain(lateness)
+            .chain(inconclusive)
+            .collect()
     }
 
     /// Returns the generator's p99 lateness if that makes the run invalid.
@@ -182,10 +195,12 @@ impl Totals {
 pub(super) fn judge_totals(totals: &Totals, problems: &[String]) -> Verdict {
     if totals.violations.values().any(|count| *count > 0) {
         Verdict::Violated
-    } else if problems.is_empty() {
-        Verdict::Passed
-    } else {
+    } else if !problems.is_empty() {
         Verdict::Invalid
+    } else if totals.callers.calls.dropped > 0 {
+        Verdict::Violated
+    } else {
+        Verdict::Passed
     }
 }
 

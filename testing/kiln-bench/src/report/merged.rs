@@ -12,6 +12,8 @@ use crate::target::TransportKind;
 
 /// Shorter replies would understate the load on `reasoning` and `tts`.
 const MIN_MEAN_REPLY_WORDS: f64 = 14.0;
+/// Some callers hang up in the hold at random, and in a small run one or two of them exceed 2%.
+const MIN_FAILING_UNPAID_COUNT: u64 = 3;
 
 /// The merged shards of one run.
 pub(super) struct RunTotals {
@@ -115,7 +117,12 @@ impl Report {
 
     /// Returns the overall result.
     pub fn get_verdict(&self) -> Verdict {
-        judge_totals(&self.totals, &self.problems)
+        match judge_totals(&self.totals, &self.problems) {
+            Verdict::Passed if !self.judge_progress(MIN_FAILING_UNPAID_COUNT).is_empty() => {
+                Verdict::Violated
+            }
+            verdict => verdict,
+        }
     }
 
     /// Returns the time after warm-up of all runs.
@@ -138,10 +145,16 @@ impl Report {
 
     /// Lists the progress requirements that the runs miss.
     pub(super) fn list_progress_failures(&self) -> Vec<String> {
+        self.judge_progress(0)
+    }
+
+    /// The share of paid approvals is judged only if at least `min_unpaid_count` are unpaid.
+    fn judge_progress(&self, min_unpaid_count: u64) -> Vec<String> {
         let Totals {
             callers,
             payouts,
             faults_scheduled,
+            faults_declared,
             ..
         } = &self.totals;
         let turns = callers.get_all_turns();
@@ -151,11 +164,9 @@ impl Report {
             0.001,
             "of turns were unanswered",
         )];
-        if let Some(target) = self
-            .description
-            .mean_target
-            .filter(|target| *target <= self.description.calls.into() && *faults_scheduled == 0)
-        {
+        if let Some(target) = self.description.mean_target.filter(|target| {
+            *target <= self.description.calls.into() && faults_scheduled + faults_declared == 0
+        }) {
             let get_payouts = |key| payouts.get(key).copied().unwrap_or(0);
             shares.extend([
                 (
@@ -168,12 +179,15 @@ impl Report {
                     0.001,
                     "of calls were refused",
                 ),
+            ]);
+            let unpaid_count = get_payouts("approved") - get_payouts("paid");
+            shares.extend((unpaid_count >= min_unpaid_count).then(|| {
                 (
-                    1.0 - divide_counts(get_payouts("paid"), get_payouts("approved")),
+                    divide_counts(unpaid_count, get_payouts("approved")),
                     0.02,
                     "of approved payouts were not paid",
-                ),
-            ]);
+                )
+            }));
         }
         let failures = shares
             .into_iter()
@@ -186,7 +200,10 @@ impl Report {
             .then(|| {
                 format!("replies averaged {mean_words:.1} words (minimum {MIN_MEAN_REPLY_WORDS})")
             });
-        failures.chain(short_replies).collect()
+        let dropped_count = callers.calls.dropped;
+        let dropped_calls =
+            (dropped_count > 0).then(|| format!("{dropped_count} admitted calls were dropped"));
+        failures.chain(short_replies).chain(dropped_calls).collect()
     }
 }
 

@@ -157,14 +157,42 @@ fn violation_in_one_shard_fails_the_run() {
 }
 
 #[test]
-fn insufficient_progress_is_reported_without_failing_the_run() {
+fn insufficient_progress_fails_the_run() {
     assert!(build_report(|_| {}).list_progress_failures().is_empty());
     let report = build_report(|part| part.totals.callers.calls.refused = 1);
     assert_eq!(
         report.list_progress_failures(),
         ["10.00% of calls were refused (limit 0.1%)"]
     );
-    assert_eq!(report.get_verdict(), Verdict::Passed);
+    assert_eq!(report.get_verdict(), Verdict::Violated);
+}
+
+#[test]
+fn dropped_call_fails_its_shard_and_the_run_despite_faults() {
+    let report = build_report(|part| {
+        (
+            part.totals.faults_scheduled,
+            part.totals.callers.calls.dropped,
+        ) = (1, 2);
+        assert_eq!(part.get_verdict(), Verdict::Violated);
+    });
+    assert_eq!(
+        report.list_progress_failures(),
+        ["2 admitted calls were dropped"]
+    );
+    assert_eq!(report.get_verdict(), Verdict::Violated);
+}
+
+#[test]
+fn inconclusive_finding_makes_the_run_invalid() {
+    for key in ["inconclusive_stale_audio", "inconclusive_talk_overs"] {
+        let check = kiln_check::Report {
+            excused: serde_json::from_value(serde_json::json!({key: 1})).unwrap(),
+            ..Default::default()
+        };
+        let report = build_report(|part| part.add_check(check).unwrap());
+        assert_eq!(report.get_verdict(), Verdict::Invalid);
+    }
 }
 
 #[test]
@@ -203,4 +231,15 @@ fn request_of_no_shard_is_one_violation_of_the_merged_run() {
     let report = Report::new(parts.into()).unwrap();
     assert_eq!(report.get_verdict(), Verdict::Violated);
     assert_eq!(report.to_json()["violations"]["actions_uncommitted"], 1);
+}
+
+#[test]
+fn unpaid_approvals_are_always_reported_and_three_fail_the_run() {
+    for (paid_count, expected) in [(8, Verdict::Passed), (7, Verdict::Violated)] {
+        let report = build_report(|part| {
+            part.totals.payouts = [("approved".into(), 10), ("paid".into(), paid_count)].into()
+        });
+        assert_eq!(report.list_progress_failures().len(), 1);
+        assert_eq!(report.get_verdict(), expected);
+    }
 }

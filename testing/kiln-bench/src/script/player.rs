@@ -143,6 +143,7 @@ pub fn play_script(
         run_start: start,
         answer_time: Duration::ZERO,
         has_acknowledgements: transport.has_acknowledgements(),
+        has_keyless_copy: transport.has_keyless_copy(),
     };
     let mut session = Session::new(
         ScriptBehavior {

@@ -57,6 +57,15 @@ impl<B: Behavior> Conversation<B> {
         } else {
             kiln_check::Transport::Carrier
         };
+        let mut observation = CallObservation::new(
+            transport,
+            settings.caller_number,
+            Some(call_id),
+            run_start + answer_time,
+        );
+        if settings.has_keyless_copy {
+            observation.record_keyless_copy();
+        }
         Self {
             call_id,
             answer_time,
@@ -65,12 +74,7 @@ impl<B: Behavior> Conversation<B> {
                 TurnMeter::new(Rc::clone(&settings.schedule), round_trip_delay),
                 answer_time,
             ),
-            observation: CallObservation::new(
-                transport,
-                settings.caller_number,
-                Some(call_id),
-                run_start + answer_time,
-            ),
+            observation,
             uplink_line: create_line("uplink"),
             sequence: 0,
             pressed_key: None,

@@ -53,6 +53,7 @@ pub(crate) struct SessionSettings<'a> {
     pub run_start: Timestamp,
     pub answer_time: Duration,
     pub has_acknowledgements: bool,
+    pub has_keyless_copy: bool,
 }
 
 /// The caller runs behind the clock by each frame's line delay: a frame is produced when it is due

@@ -124,6 +124,11 @@ pub trait Transport {
         false
     }
 
+    /// Returns whether a redundant copy of the audio lacks the key presses, as Twilio's does.
+    fn has_keyless_copy(&self) -> bool {
+        false
+    }
+
     /// Starts a call, trying an entry point in `zone` first.
     fn dial(&mut self, call: CallKey, caller_number: &str, zone: u32);
 

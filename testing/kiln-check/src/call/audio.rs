@@ -88,7 +88,10 @@ impl CallCheck<'_> {
 
         let mut stale_runs: BTreeMap<usize, Vec<&HeardRun>> = BTreeMap::new();
         for run in &self.observation.heard_runs {
-            let Some(epoch) = run.get_epoch() else {
+            let Some(epoch) = run
+                .get_epoch()
+                .or_else(|| self.find_prompt_epoch(run, &offsets))
+            else {
                 continue;
             };
             let index = cancellations.partition_point(|(new_epoch, ..)| *new_epoch <= epoch);
@@ -123,6 +126,24 @@ impl CallCheck<'_> {
                 }
             }
         }
+    }
+
+    /// A carrier delivers a fixed prompt without its epoch. Returns the newest epoch in which the
+    /// prompt of `run` had started, unless a takeover can have lost the record of a newer one.
+    fn find_prompt_epoch(&self, run: &HeardRun, offsets: &ClockOffsets) -> Option<Epoch> {
+        (self.log.records.iter().rev())
+            .take_while(|record| !matches!(record.kind, Some(Kind::TermStarted(_))))
+            .find_map(|record| {
+                let Some(Kind::SegmentStarted(segment)) = &record.kind else {
+                    return None;
+                };
+                let mut words = segment.text.split_whitespace();
+                (segment.is_fixed_prompt
+                    && words.nth(run.first.word_index.into()) == Some(run.first.text.as_str())
+                    && (self.map_record_time(record, offsets))
+                        .is_none_or(|time| time <= run.last_arrival + FRAME_DURATION))
+                .then_some(segment.epoch)
+            })
     }
 
     /// Speech cancels the audio that is playing, whatever time the log gives or omits for that.
@@ -183,7 +204,7 @@ impl CallCheck<'_> {
 
     /// A gateway stamps a frame no earlier than its delivery, so the largest difference is the best
     /// estimate, and it never maps a cancellation to a later time than the true one.
-    fn estimate_clock_offsets(&self, log_indexes: &LogIndexes) -> ClockOffsets {
+    pub(super) fn estimate_clock_offsets(&self, log_indexes: &LogIndexes) -> ClockOffsets {
         let mut offsets = ClockOffsets::new();
         if self.observation.transport == Transport::Carrier {
             for (leg, offset) in self.iter_clock_differences(log_indexes) {

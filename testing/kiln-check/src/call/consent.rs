@@ -139,7 +139,8 @@ impl CallCheck<'_> {
             .get(index + 1)
             .filter(|next| !next.is_approval)
             .map(|next| next.first_frame);
-        // Another "yes" that answers no new request does not restart the hold.
+        let last_end_frame = decisions[index].end_frame;
+        // Another "yes" that answers no new request belongs to the same approval.
         while let [.., previous, next] = &decisions[..=index]
             && previous.is_approval
             && !self.has_repeated_request(previous.end_frame, next.first_frame)
@@ -151,7 +152,6 @@ impl CallCheck<'_> {
             end_frame,
             ..
         } = decisions[index];
-        // Words that follow the start of the announcement, after a long pause, are in the hold.
         let announcement = self.find_announcement(first_frame);
         let turn_end_frame = end_frame.min(withdrawal_frame.unwrap_or(u32::MAX)).min(
             announcement
@@ -159,18 +159,23 @@ impl CallCheck<'_> {
                 .map_or(u32::MAX, |frames| frames.start),
         );
         let turn_frames = first_frame..turn_end_frame.max(first_frame + 1);
-        let speech_end_frame = (observation.spoken_words.iter())
-            .filter(|word| {
-                word.kind != WordKind::Backchannel && turn_frames.contains(&word.frames.start)
-            })
-            .flat_map(|word| observation.iter_delivered(word.frames.clone()))
-            .next_back()
-            .map_or(first_frame, |frame| frame + 1);
-        let announcement_hold_end =
-            announcement.map_or(0, |frames| frames.end + FRAMES_AFTER_ANNOUNCEMENT);
+        let later_frames = first_frame..last_end_frame.min(withdrawal_frame.unwrap_or(u32::MAX));
+        let mut hold_end_frame = (first_frame + HOLD_FRAMES)
+            .max(announcement.map_or(0, |frames| frames.end + FRAMES_AFTER_ANNOUNCEMENT));
+        for word in &observation.spoken_words {
+            let start = word.frames.start;
+            // After the start of the announcement, a word restarts only a hold that has not ended.
+            if word.kind != WordKind::Backchannel
+                && (turn_frames.contains(&start)
+                    || (later_frames.contains(&start) && start < hold_end_frame))
+                && let Some(frame) = observation.iter_delivered(word.frames.clone()).next_back()
+            {
+                hold_end_frame = hold_end_frame.max(frame + 1 + HOLD_FRAMES);
+            }
+        }
         Some(Approval {
             first_frame,
-            hold_end_frame: (speech_end_frame + HOLD_FRAMES).max(announcement_hold_end),
+            hold_end_frame,
             withdrawal_frame,
         })
     }
@@ -200,25 +205,22 @@ impl CallCheck<'_> {
     }
 
     /// Returns the last offered amount that the caller had heard before `frame`. A word is heard if
-    /// it had played to its end, and the network had delivered at least half of its frames.
+    /// its last frame and at least half of its frames had arrived.
     fn find_heard_amount(&self, frame: u32) -> Option<u64> {
         let observation = self.observation;
         // The playout position has a resolution of one frame.
         let began_at = observation.get_delivery_time(frame) + FRAME_DURATION;
-        let mut word_runs = (observation.heard_runs)
+        let mut words: Vec<_> = (observation.heard_runs)
             .chunk_by(HeardRun::precedes_in_word)
-            .peekable();
-        let mut words = Vec::new();
-        while let Some(runs @ [.., last]) = word_runs.next() {
-            let precedes_loss = (word_runs.peek()).is_some_and(|next| next[0].follows_packet_loss);
-            if !last.first.is_fixed_prompt
-                && (last.ends_word() || precedes_loss)
-                && last.last_arrival + FRAME_DURATION * last.count_remaining_frames() <= began_at
-                && 2 * count_frames(runs.iter()) >= last.first.frame_count.into()
-            {
-                words.push(&last.first);
-            }
-        }
+            .filter_map(|runs| {
+                let last = runs.last()?;
+                (last.ends_word()
+                    && !last.first.is_fixed_prompt
+                    && last.last_arrival <= began_at
+                    && 2 * count_frames(runs.iter()) >= last.first.frame_count.into())
+                .then_some(&last.first)
+            })
+            .collect();
         // A takeover may repeat words.
         words.sort_by_key(|word| (word.turn, word.step, word.word_index));
         words.dedup_by_key(|word| (word.turn, word.step, word.word_index));

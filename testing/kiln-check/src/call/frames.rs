@@ -16,6 +16,8 @@ use crate::observation::{NO_AUDIO, Transport};
 
 /// A loss of 60 ms must not be logged as silence.
 const MIN_GAP_FRAMES: usize = 3;
+/// The caller's line must close within 2 s of the agent's hang-up or transfer.
+const MAX_FRAMES_AFTER_CLOSE: usize = 100;
 
 /// Where the log has each frame that the caller sent.
 pub(super) struct LogIndexes {
@@ -178,9 +180,11 @@ impl CallCheck<'_> {
         holes.pop();
         for (frames, positions) in holes {
             let has_leg_gap = self.has_leg_gap(positions.clone());
-            let undelivered_count = sent[frames.clone()]
-                .iter()
-                .filter(|digest| **digest == NO_AUDIO)
+            let undelivered_count = (frames.start as u32..frames.end as u32)
+                .filter(|frame| !log_indexes.late_frames.contains_key(frame))
+                .filter(|&frame| {
+                    sent[frame as usize] == NO_AUDIO || self.observation.is_unconfirmed(frame)
+                })
                 .count();
             if undelivered_count >= MIN_GAP_FRAMES
                 && frames.start > 0
@@ -192,25 +196,43 @@ impl CallCheck<'_> {
                 );
                 self.report_violation(FramesLost, explanation);
             }
-            // A gateway that gets its call back logs the time in between as lost.
-            let is_returned_call = logged.has_loss(&positions)
-                && self.log.records.iter().any(|record| {
-                    record.frame_count < positions.end
-                        && matches!(&record.kind, Some(Kind::OwnerChanged(owner))
-                            if owner.number > owner.source && owner.source == u32::from(logged.get_leg(positions.end - 1)))
-                });
-            self.check_missing_frames(frames, has_leg_gap || is_returned_call, &log_indexes);
+            let is_flagged = self.is_flagged_by_other_gateway(&frames, &positions, &log_indexes);
+            self.check_missing_frames(frames, has_leg_gap || is_flagged, &log_indexes);
         }
         let end_frame = self
             .find_first_frame_after_close(&log_indexes)
             .map_or(sent.len(), |frame| next_frame.max(frame as usize));
-        self.findings
-            .excused
-            .add(Exemption::FramesAfterClose, (sent.len() - end_frame) as u64);
+        let close_end_frame = sent.len().min(end_frame + MAX_FRAMES_AFTER_CLOSE);
+        (self.findings.excused).add(
+            Exemption::FramesAfterClose,
+            (close_end_frame - end_frame) as u64,
+        );
+        self.check_missing_frames(close_end_frame..sent.len(), true, &log_indexes);
         // A call that its gateway's failure ended has no next leg, or one without audio.
         let has_logged_gap = self.has_lost_last_leg() || self.has_leg_gap(last_hole.1);
         self.check_missing_frames(next_frame..end_frame, has_logged_gap, &log_indexes);
         log_indexes
+    }
+
+    /// Returns whether the gateway that ends the hole at `positions` got none of its missing
+    /// `frames`, and flagged them all as lost. Its leg continues, so no new leg can mark the gap.
+    fn is_flagged_by_other_gateway(
+        &self,
+        frames: &Range<usize>,
+        positions: &Range<u32>,
+        log_indexes: &LogIndexes,
+    ) -> bool {
+        let observation = self.observation;
+        let gateway = observation.find_gateway(frames.end as u32);
+        let missing_frames: Vec<_> = observation
+            .iter_delivered(frames.start as u32..frames.end as u32)
+            .filter(|frame| !log_indexes.late_frames.contains_key(frame))
+            .collect();
+        (missing_frames.iter()).all(|frame| !observation.find_gateways(*frame).contains(&gateway))
+            && self
+                .log
+                .frames
+                .flags_as_lost(positions, missing_frames.len())
     }
 
     /// Each late frame must belong to the hole at its position, or repeat a logged frame.
@@ -278,21 +300,11 @@ impl CallCheck<'_> {
         let (unconfirmed, delivered): (Vec<_>, Vec<_>) = observation
             .iter_delivered(frames.start as u32..frames.end as u32)
             .filter(|frame| !log_indexes.late_frames.contains_key(frame))
-            .partition(|frame| {
-                observation
-                    .unconfirmed_frames
-                    .iter()
-                    .any(|range| range.contains(frame))
-            });
+            .partition(|frame| observation.is_unconfirmed(*frame));
         self.findings
             .excused
             .add(Exemption::FramesUnconfirmed, unconfirmed.len() as u64);
-        let find_gateways = |frame: &u32| {
-            [
-                observation.find_gateway(*frame),
-                observation.find_redundant_gateway(*frame),
-            ]
-        };
+        let find_gateways = |frame: &u32| observation.find_gateways(*frame);
         for frames in delivered.chunk_by(|left, right| find_gateways(left) == find_gateways(right))
         {
             self.check_gateway_gap(frames[0], frames.len(), has_logged_gap);

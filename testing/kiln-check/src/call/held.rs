@@ -18,6 +18,8 @@ use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, Transport};
 
 /// A gateway's fence admits at most 80 ms of audio after its last contact with the controller.
 const MAX_HELD_FRAMES: u32 = 5;
+/// How much longer than its leg's fastest frame a caller frame may take to be read.
+const MAX_READ_DELAY: Duration = FRAME_DURATION;
 
 impl CallCheck<'_> {
     /// Exempts `runs`, and counts them apart, if a faulty gateway can have held them past its fence
@@ -120,6 +122,17 @@ impl CallCheck<'_> {
         };
         let onset = logged.get_arrival(onset_index);
         let deadline = onset.clock + FRAME_DURATION * (min_frame_count - 1);
+        // Speech that waits in the gateway's socket has arrived, although the log dates it later.
+        let ongoing_frame = log_indexes.count_sent_frames(ongoing_index);
+        let delivered_at = (self.observation.get_delivery_time(ongoing_frame)).max(
+            self.observation
+                .get_delivery_time(log_indexes.count_sent_frames(onset_index))
+                + FRAME_DURATION * (min_frame_count - 1),
+        ) + self.observation.get_delivery_uncertainty(frames.clone());
+        let offset_us = self.estimate_clock_offsets(log_indexes)[&onset.leg];
+        let read_deadline =
+            Timestamp::from_micros(delivered_at.as_micros().saturating_add_signed(-offset_us))
+                + MAX_READ_DELAY;
         // The earliest time at which the latest agent frame can have passed the fence.
         let mut played_at = None;
         let first_index = onset_index.saturating_sub(min_frame_count);
@@ -127,8 +140,12 @@ impl CallCheck<'_> {
             .zip(logged.iter_arrival_pairs(first_index..end_index + 1))
             .all(|(index, [previous, next])| {
                 let is_start = update_playout_time(&mut played_at, &previous, &next);
-                index <= ongoing_index
-                    || (next.leg == onset.leg && (!is_start || next.clock <= deadline))
+                if next.leg != onset.leg {
+                    return index <= ongoing_index;
+                }
+                !is_start
+                    || (next.clock <= read_deadline
+                        && (index <= ongoing_index || next.clock <= deadline))
             })
     }
 }

@@ -6,13 +6,29 @@ use kiln_protocol::record::record::Kind;
 
 use super::CallCheck;
 use super::frames::LogIndexes;
+use crate::findings::Exemption;
 use crate::findings::ViolationKey::WordsLost;
 use crate::observation::Transport;
 
 const MAX_CARRIER_OFFSET_FRAMES: u32 = 10;
 
 impl CallCheck<'_> {
-    /// Returns whether a redundant source logged the frame at `log_index`. Twilio sends no keys to one.
+    /// Returns whether a copy to which the carrier sends no keys logged `frame` at
+    /// `log_index`, and the main stream delivered it to no working gateway.
+    fn is_key_missing_from_copy(&self, frame: u32, log_index: u32) -> bool {
+        let observation = self.observation;
+        let has_main_stream_failed = match observation.find_gateways(frame) {
+            [Some(gateway), Some(_)] => {
+                observation.is_unconfirmed(frame)
+                    || (self.faults)
+                        .excuses_lost_frame(gateway, observation.get_delivery_time(frame))
+            }
+            _ => true,
+        };
+        observation.has_keyless_copy && has_main_stream_failed && self.is_from_copy(log_index)
+    }
+
+    /// Returns whether a redundant source logged the frame at `log_index`.
     fn is_from_copy(&self, log_index: u32) -> bool {
         let source = self
             .log
@@ -76,16 +92,26 @@ impl CallCheck<'_> {
                 .filter(is_match)
                 .map(|length| length + 1)
                 .collect();
-            let is_late = self.iter_record_kinds().any(|kind| {
-                matches!(kind, Kind::LateTranscript(late) if indexes.contains(&late.position)
-                    && late.words.iter().any(|word| parse_key(&word.text) == Some(key.into())))
-            });
-            let is_excused = is_late && self.is_requested_again(frame);
-            let is_delivered = log_indexes
-                .get(frame)
-                .is_some_and(|index| !self.is_from_copy(index));
-            if frame < open_turn_frame && is_delivered && !is_excused {
-                lengths.clear();
+            if frame < open_turn_frame {
+                let late_record_index = self.iter_record_kinds().position(|kind| {
+                    matches!(kind, Kind::LateTranscript(late) if indexes.contains(&late.position)
+                        && late.words.iter().any(|word| parse_key(&word.text) == Some(key.into())))
+                });
+                let exemption = match (late_record_index, log_indexes.get(frame)) {
+                    (Some(index), _) => self.find_late_input_exemption(frame..frame + 1, index),
+                    (None, index) => index
+                        .filter(|index| self.is_key_missing_from_copy(frame, *index))
+                        .map(|_| Exemption::KeysMissingFromCopy),
+                };
+                let is_delivered = log_indexes.get(frame).is_some()
+                    || log_indexes.late_frames.contains_key(&frame);
+                match exemption {
+                    Some(exemption) => {
+                        (self.findings.excused).add(exemption, matches.is_empty().into())
+                    }
+                    None if is_delivered => lengths.clear(),
+                    None => {}
+                }
             }
             lengths.extend(matches);
         }

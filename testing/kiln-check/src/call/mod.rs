@@ -6,6 +6,7 @@ mod consent;
 mod frames;
 mod held;
 mod key_presses;
+mod late_input;
 mod replies;
 mod talk_over;
 mod words;

@@ -37,14 +37,14 @@ impl CallCheck<'_> {
         word_steps: &[Option<&StepCommitted>],
     ) {
         let observation = self.observation;
-        // A word that lost frames protects a pause only if it was recognized.
+        // A word that lost over half of its frames protects a pause only if it was recognized.
         let is_word_known: Vec<bool> = std::iter::zip(&observation.spoken_words, word_steps)
             .map(|(word, step)| {
-                step.is_some()
-                    || word
-                        .frames
-                        .clone()
-                        .all(|frame| log_indexes.get(frame).is_some())
+                let logged = word
+                    .frames
+                    .clone()
+                    .filter_map(|frame| log_indexes.get(frame));
+                step.is_some() || 2 * logged.count() >= word.frames.len()
             })
             .collect();
         let all_words_known = vec![true; is_word_known.len()];

@@ -2,17 +2,16 @@
 
 use std::cmp::Reverse;
 
-use kiln_claims::{Question, classify_reply};
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{ConsentStep, ConsentStepKind, StepCommitted, Word};
+use kiln_protocol::record::{StepCommitted, Word};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
 use super::key_presses::parse_key;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::WordsLost;
-use crate::observation::{HeardRun, SpokenWord, Transport, WordKind};
+use crate::observation::{SpokenWord, Transport, WordKind};
 
 impl<'a> CallCheck<'a> {
     /// Returns, for each spoken word, the step that committed it.
@@ -115,47 +114,23 @@ impl<'a> CallCheck<'a> {
             Ok(Exemption::WordsInOpenTurn)
         } else if late_frames.clone().next().is_none() {
             Err("is in no committed transcript")
-        } else if !late_frames
-            .any(|(_, &(source, sequence))| self.has_late_word(word, source, sequence))
-        {
-            Err("arrived late and is in no late transcript")
-        } else if !self.is_requested_again(word.frames.end) {
-            Err("arrived late, and the caller was not asked again")
         } else {
-            Ok(Exemption::WordsInLateTranscripts)
+            let record_index = late_frames
+                .find_map(|(_, &(source, sequence))| self.find_late_word(word, source, sequence))
+                .ok_or("arrived late and is in no late transcript")?;
+            self.find_late_input_exemption(word.frames.clone(), record_index)
+                .ok_or("arrived late, and the caller was not asked again")
         }
     }
 
-    fn has_late_word(&self, word: &SpokenWord, source: u16, sequence: u32) -> bool {
-        self.iter_record_kinds().any(|kind| {
+    /// Returns the index of the record whose late transcript has `word`.
+    fn find_late_word(&self, word: &SpokenWord, source: u16, sequence: u32) -> Option<usize> {
+        self.iter_record_kinds().position(|kind| {
             matches!(kind, Kind::LateTranscript(transcript) if transcript.source == u32::from(source)
                 && transcript.words.iter().any(|late| {
                     late.text == word.text.as_str() && (late.first_frame..late.end_frame).contains(&sequence)
                 }))
         })
-    }
-
-    /// Returns false if the agent moved on after `end_frame`, and never began to ask again.
-    pub(super) fn is_requested_again(&self, end_frame: u32) -> bool {
-        let mut runs = self.iter_runs_after(end_frame);
-        // The caller may have interrupted a reply before its question.
-        let find_question = |run: &HeardRun| {
-            let mut steps = self.iter_steps().filter(|_| !run.first.is_fixed_prompt);
-            let step =
-                steps.find(|step| (step.turn, step.step) == (run.first.turn, run.first.step))?;
-            // A request for consent by key ends in "press 1", which is not phrased as a question.
-            match step.consent.as_ref().map(ConsentStep::kind) {
-                Some(ConsentStepKind::Request | ConsentStepKind::KeyRequest) => {
-                    Some(Question::Approval)
-                }
-                _ => classify_reply(&step.reply).question,
-            }
-        };
-        runs.clone().find_map(find_question) != Some(Question::AnythingElse)
-            || runs.any(|run| {
-                find_question(run) == Some(Question::Repeat)
-                    || (run.first.is_fixed_prompt && run.first.text.as_str() == "Sorry,")
-            })
     }
 
     fn is_half_acknowledged(&self, word: &SpokenWord, log_indexes: &LogIndexes) -> bool {

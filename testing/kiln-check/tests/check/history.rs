@@ -247,7 +247,13 @@ impl History {
                 ..Default::default()
             }),
         );
-        for (word_index, text) in (0..).zip(reply.split(' ')) {
+        self.play_text(reply_frame, reply, turn, Some(transcript));
+    }
+
+    /// Plays `text` in the epoch of `turn`: a reply to `transcript`, or else a fixed prompt.
+    pub fn play_text(&mut self, first_frame: u32, text: &str, turn: u32, transcript: Option<&str>) {
+        let epoch = Epoch::new(1, turn);
+        for (word_index, text) in (0..).zip(text.split(' ')) {
             for position in 0..WORD_FRAMES {
                 let frame_index = u32::from(word_index) * WORD_FRAMES + position;
                 let content = AgentWordFrame {
@@ -259,11 +265,12 @@ impl History {
                     turn,
                     term: epoch.term,
                     attempt: epoch.attempt,
-                    transcript_hash: hash_transcript(transcript).into(),
+                    transcript_hash: hash_transcript(transcript.unwrap_or_default()).into(),
+                    is_fixed_prompt: transcript.is_none(),
                     ..Default::default()
                 };
                 self.agent_frames.push(AgentFrame {
-                    arrived_at: get_frame_time(reply_frame + frame_index),
+                    arrived_at: get_frame_time(first_frame + frame_index),
                     uncertainty: Duration::ZERO,
                     content,
                     envelope: (epoch, frame_index),

@@ -10,15 +10,16 @@ use kiln_claims::api::LedgerEvent;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{
-    CloseReason, LateFrames, LateTranscript, LineClosed, Record, TermStarted, Word,
+    CloseReason, EpochRaised, LateFrames, LateTranscript, LineClosed, OwnerChanged, Record,
+    SegmentStarted, TermStarted, Word,
 };
-use kiln_protocol::{CallId, hash_transcript};
+use kiln_protocol::{CallId, Epoch, hash_transcript};
 use zerocopy::IntoBytes;
 
 use crate::history::*;
 
 #[track_caller]
-fn assert_key_on(
+pub fn assert_key_on(
     transport: Transport,
     expected: Option<ViolationKey>,
     corrupt: impl Fn(&mut History),
@@ -121,7 +122,7 @@ fn gateway_gap_is_exempt_only_if_logged_and_caused_by_a_fault() {
 }
 
 /// Removes the frames 800..850 from the log, and assigns the later ones to `leg`.
-fn add_gap_before_leg(history: &mut History, leg: u16) {
+pub fn add_gap_before_leg(history: &mut History, leg: u16) {
     history.logged_frames.drain(800..850);
     for (index, frame) in (0..).zip(&mut history.logged_frames[800..]) {
         (frame.leg, frame.sequence) = (leg, if leg == 0 { 800 + index } else { index });
@@ -453,14 +454,14 @@ fn packet_loss_explains_a_hole_but_not_a_repeat() {
 }
 
 #[test]
-fn amount_is_heard_unless_the_network_loses_over_half_of_it() {
+fn amount_is_heard_unless_the_network_loses_its_end_or_over_half_of_it() {
     let amount_index = 3 * WORD_FRAMES as usize;
     for (lost_frames, expected) in [
-        (9..10, None),
-        (5..10, None),
+        (9..10, Some(ActionsUncommitted)),
+        (5..10, Some(ActionsUncommitted)),
         (0..5, None),
         (2..7, None),
-        (5..15, None),
+        (5..15, Some(ActionsUncommitted)),
         (4..10, Some(ActionsUncommitted)),
         (0..6, Some(ActionsUncommitted)),
         (2..8, Some(ActionsUncommitted)),
@@ -886,4 +887,120 @@ fn lost_key_does_not_take_the_match_of_an_equal_key() {
             frame.content.transcript_hash = transcript_hash;
         }
     });
+}
+
+#[test]
+fn frames_after_the_agents_hang_up_are_exempt_for_two_seconds() {
+    for (close_frame, expected) in [(900, None), (899, Some(FramesLost))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.logged_frames.truncate(close_frame as usize);
+            close_line(history, close_frame, CloseReason::Transferred);
+        });
+    }
+}
+
+#[test]
+fn loss_flags_are_a_gateway_gap_only_if_another_gateway_sets_them_all() {
+    for (change_frame, lost_count, expected) in [
+        (Some(850), 50, None),
+        (Some(850), 49, Some(FramesLost)),
+        (None, 50, Some(FramesLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.add_gateway_fault(0, 800..850, Kill);
+            history.gateway_change_frame = change_frame;
+            let owner = OwnerChanged {
+                number: 2,
+                source: 0,
+            };
+            history.add_record(800, Kind::OwnerChanged(owner));
+            for (index, frame) in history.logged_frames[800..850].iter_mut().enumerate() {
+                frame.flags = if index < lost_count {
+                    CallerFrame::LOST
+                } else {
+                    CallerFrame::SUPPRESSED
+                };
+            }
+        });
+    }
+}
+
+#[test]
+fn unconfirmed_frames_must_be_a_logged_gap() {
+    for (leg, expected) in [(1, None), (0, Some(FramesLost))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.unconfirmed_count = 200;
+            add_gap_before_leg(history, leg);
+        });
+    }
+}
+
+#[test]
+fn hold_counts_from_approving_words_that_follow_the_announcement() {
+    for (first_frame, expected) in [(440, None), (441, Some(ActionsUncommitted)), (460, None)] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            remove_confirmation(history);
+            history.get_step(2).reply = "Paying".into();
+            history.play_text(360, "Paying", 2, Some("yes"));
+            history
+                .spoken_words
+                .push(("please", first_frame, WordKind::Speech));
+            history.approval_frame = None;
+            history.prepare_observation = |observation| {
+                observation.record_approval(APPROVAL_FRAME);
+                observation.record_approval_end(470);
+            };
+        });
+    }
+}
+
+#[test]
+fn speech_that_the_gateway_left_unread_does_not_excuse_a_talk_over() {
+    // The reply starts 200 ms into the caller's word, which the gateway reads only afterwards.
+    assert_key_on(Transport::Carrier, Some(TalkOvers), |history| {
+        let first_frame = CONFIRMATION_FRAME - 9;
+        history
+            .spoken_words
+            .push(("also", first_frame, WordKind::Speech));
+        history.downlink_delay = Duration::from_millis(190);
+        for frame in first_frame..=CONFIRMATION_FRAME {
+            history.logged_frames[frame as usize].client_clock_us =
+                history.get_client_clock(CONFIRMATION_FRAME);
+        }
+    });
+}
+
+#[test]
+fn uncommitted_word_protects_its_pause_unless_it_lost_over_half_of_its_frames() {
+    for (lost_count, expected) in [(5, Some(TalkOvers)), (6, None)] {
+        assert_key(expected, |history| {
+            history
+                .spoken_words
+                .push(("because", 550, WordKind::Speech));
+            history.lose_frames(550..550 + lost_count);
+        });
+    }
+}
+
+#[test]
+fn fixed_prompt_on_a_carrier_is_stale_after_its_epoch() {
+    // The prompt's last frame is frame 829.
+    for (cancellation_frame, expected) in [(824, None), (823, Some(StaleAudio))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            let text = "One moment please.";
+            history.play_text(800, text, 2, None);
+            let segment = SegmentStarted {
+                epoch: Epoch::new(1, 2),
+                text: text.into(),
+                is_fixed_prompt: true,
+                ..Default::default()
+            };
+            history.add_record(800, Kind::SegmentStarted(segment));
+            let raised = EpochRaised {
+                epoch: Epoch::new(1, 3),
+                ..Default::default()
+            };
+            history.add_record(cancellation_frame, Kind::EpochRaised(raised));
+        });
+    }
 }

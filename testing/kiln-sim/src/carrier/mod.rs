@@ -371,6 +371,11 @@ impl Carrier<'_, '_> {
 }
 
 impl Transport for Carrier<'_, '_> {
+    /// Over SIP, this carrier sends keys as `INFO` requests, which only the call's dialog gets.
+    fn has_keyless_copy(&self) -> bool {
+        true
+    }
+
     fn read_clock(&self) -> Timestamp {
         self.now
     }

@@ -59,6 +59,10 @@ impl TwilioTransport {
 }
 
 impl Transport for TwilioTransport {
+    fn has_keyless_copy(&self) -> bool {
+        true
+    }
+
     fn dial(&mut self, key: CallKey, caller_number: &str, zone: u32) {
         let call_sid = create_call_sid(self.transport_index, key);
         self.calls.insert(

@@ -1,0 +1,94 @@
+//! `words_lost`: judges by what the caller heard whether a late word or key was asked for again.
+
+use std::ops::Range;
+
+use kiln_claims::{PayoutStatement, Question, classify_reply};
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{ConsentStep, ConsentStepKind, StepCommitted};
+
+use super::CallCheck;
+use crate::findings::Exemption;
+use crate::observation::HeardRun;
+
+/// Each tells the caller that the agent lacks some words.
+const LOSS_NOTICES: [&str; 3] = ["say that again", "line broke up", "I missed that"];
+
+impl CallCheck<'_> {
+    /// Judges the input at `frames`, which is in the late transcript at `record_index`. Returns
+    /// `None` if the conversation continued without a request for it.
+    pub(super) fn find_late_input_exemption(
+        &self,
+        frames: Range<u32>,
+        record_index: usize,
+    ) -> Option<Exemption> {
+        if self.has_heard_request(frames) {
+            Some(Exemption::WordsInLateTranscripts)
+        } else {
+            (!self.has_continued_after(record_index)).then_some(Exemption::LateWordsAtCallEnd)
+        }
+    }
+
+    /// Returns whether, after `frames`, the caller heard of the loss, the question that they answered,
+    /// or that the refusal in them took effect.
+    fn has_heard_request(&self, frames: Range<u32>) -> bool {
+        let runs = &self.observation.heard_runs;
+        let earlier_runs = &runs[..runs.len() - self.iter_runs_after(frames.start + 1).count()];
+        let answered_question = (earlier_runs.iter().rev())
+            .find_map(|run| self.find_question(run))
+            .filter(|question| *question != Question::AnythingElse);
+        let is_refusal = answered_question == Some(Question::Approval)
+            && (self.observation.decisions.iter())
+                .rfind(|decision| decision.first_frame <= frames.start)
+                .is_none_or(|decision| !decision.is_approval);
+        let mut text = String::new();
+        let mut later_runs = self
+            .iter_runs_after(frames.end)
+            .filter(|run| run.ends_word());
+        later_runs.any(|run| {
+            text.extend([" ", run.first.text.as_str()]);
+            let reply = classify_reply(&text);
+            let question = reply
+                .offer_amount
+                .map(|_| Question::Approval)
+                .or(reply.question);
+            LOSS_NOTICES.iter().any(|notice| text.contains(notice))
+                || (question.is_some() && question == answered_question)
+                || (is_refusal && reply.payout == Some(PayoutStatement::NotPaid))
+        })
+    }
+
+    /// Returns the question of the reply that `run` is part of, which the caller may have interrupted.
+    fn find_question(&self, run: &HeardRun) -> Option<Question> {
+        let step = self.iter_steps().find(|step| is_part_of_step(run, step))?;
+        // A request for consent by key ends in "press 1", which is not phrased as a question.
+        match step.consent.as_ref().map(ConsentStep::kind) {
+            Some(ConsentStepKind::Request | ConsentStepKind::KeyRequest) => {
+                Some(Question::Approval)
+            }
+            _ => classify_reply(&step.reply).question,
+        }
+    }
+
+    /// Returns whether the caller heard the end of a reply that was committed after `record_index`,
+    /// and either answered it, or it was the agent's farewell.
+    fn has_continued_after(&self, record_index: usize) -> bool {
+        let observation = self.observation;
+        self.iter_record_kinds().skip(record_index).any(|kind| {
+            let Kind::StepCommitted(step) = kind else {
+                return false;
+            };
+            let word_count = step.reply.split_whitespace().count();
+            (observation.heard_runs.iter())
+                .filter(|run| is_part_of_step(run, step))
+                .filter(|run| usize::from(run.first.word_index) + 1 == word_count)
+                .any(|run| {
+                    observation.count_frames_by(run.last_arrival) <= observation.last_turn_frame
+                        || classify_reply(&step.reply).is_call_ending
+                })
+        })
+    }
+}
+
+fn is_part_of_step(run: &HeardRun, step: &StepCommitted) -> bool {
+    !run.first.is_fixed_prompt && (run.first.turn, run.first.step) == (step.turn, step.step)
+}

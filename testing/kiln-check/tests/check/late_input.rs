@@ -1,0 +1,116 @@
+//! Words and keys that reached a gateway and entered no turn.
+
+use kiln_check::ViolationKey::WordsLost;
+use kiln_check::{CallObservation, Exemption, GatewayFaultKind, Transport, WordKind};
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{
+    LateFrames, LateTranscript, LegStarted, SourceStarted, StepCommitted, Word,
+};
+use zerocopy::IntoBytes;
+
+use crate::history::*;
+use crate::violations::{add_gap_before_leg, assert_key_on};
+
+/// Logs the frames 800..850 as late, with `text` at frame 810. Then `reply` plays.
+fn add_late_input(history: &mut History, text: &str, reply: &str) {
+    let frames = history.logged_frames[800..850].as_bytes().to_vec().into();
+    history.add_record(
+        810,
+        Kind::LateFrames(LateFrames {
+            source: 0,
+            position: 800,
+            frames,
+        }),
+    );
+    let words = vec![Word {
+        text: text.into(),
+        first_frame: 810,
+        end_frame: 820,
+    }];
+    history.add_record(
+        810,
+        Kind::LateTranscript(LateTranscript {
+            position: 800,
+            words,
+            ..Default::default()
+        }),
+    );
+    add_gap_before_leg(history, 1);
+    history.add_record(
+        815,
+        Kind::StepCommitted(StepCommitted {
+            turn: 3,
+            reply: reply.into(),
+            ..Default::default()
+        }),
+    );
+    history.play_text(870, reply, 3, Some(""));
+}
+
+#[test]
+fn late_input_needs_a_request_that_the_caller_heard() {
+    for (reply, expected) in [
+        ("Could you say that again?", None),
+        ("Sorry, the line broke up.", None),
+        // The question that the input answered.
+        ("Do you approve?", None),
+        ("What happened?", Some(WordsLost)),
+        ("Are you still there?", Some(WordsLost)),
+        ("Sorry,", Some(WordsLost)),
+    ] {
+        for text in ["late", "4"] {
+            let report = assert_key_on(Transport::Carrier, expected, |history| {
+                match text {
+                    "4" => history.key_presses.push((b'4', 810)),
+                    _ => history.spoken_words.push((text, 810, WordKind::Speech)),
+                }
+                add_late_input(history, text, reply);
+                history.prepare_observation = |observation| observation.record_turn_start(950);
+            });
+            let count = report.excused.get_count(Exemption::WordsInLateTranscripts);
+            assert_eq!(count, u64::from(expected.is_none()));
+        }
+    }
+}
+
+#[test]
+fn agent_must_not_end_the_call_without_a_request_for_late_words() {
+    for (reply, expected) in [("What happened?", None), ("Goodbye.", Some(WordsLost))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.spoken_words.push(("late", 810, WordKind::Speech));
+            add_late_input(history, "late", reply);
+            history.prepare_observation = |observation| observation.record_turn_start(850);
+        });
+    }
+}
+
+#[test]
+fn copy_may_lack_a_key_only_on_twilio_and_if_the_main_gateway_died() {
+    let prepare_sip: fn(&mut CallObservation) =
+        |observation| observation.record_redundant_gateway(Some(get_gateway_address(1)));
+    let prepare_twilio: fn(&mut CallObservation) = |observation| {
+        observation.record_redundant_gateway(Some(get_gateway_address(1)));
+        observation.record_keyless_copy();
+    };
+    for (prepare_observation, fault_kind, expected) in [
+        (prepare_twilio, GatewayFaultKind::Kill, None),
+        (prepare_twilio, GatewayFaultKind::Partition, Some(WordsLost)),
+        (prepare_sip, GatewayFaultKind::Kill, Some(WordsLost)),
+    ] {
+        let report = assert_key_on(Transport::Carrier, expected, |history| {
+            history.prepare_observation = prepare_observation;
+            history.add_gateway_fault(0, 0..20, fault_kind);
+            history.key_presses.push((b'4', 10));
+            history.add_record(
+                0,
+                Kind::SourceStarted(SourceStarted {
+                    is_redundant: true,
+                    ..Default::default()
+                }),
+            );
+            history.add_record(0, Kind::LegStarted(LegStarted::default()));
+        });
+        let count = report.excused.get_count(Exemption::KeysMissingFromCopy);
+        assert_eq!(count, u64::from(expected.is_none()));
+    }
+}
