@@ -202,6 +202,24 @@ impl RtpReceiver {
         }
     }
 
+    /// Returns whether the source has played music or an announcement in the current hold.
+    pub fn has_hold_sound(&self) -> bool {
+        (self.depacketizer.hold_sound.as_ref()).is_some_and(|sound| sound.has_sound)
+    }
+
+    pub fn handle_address_change(&mut self) {
+        if let Some(sound) = &mut self.depacketizer.hold_sound {
+            sound.has_sound = false;
+        }
+    }
+
+    /// Forgets the time that the timer has filled since `time`, because retained packets cover it.
+    pub fn rewind_silence(&mut self, time: Timestamp) {
+        let elapsed = time - self.depacketizer.next_audio_at.unwrap_or(time);
+        let filled_count = &mut self.depacketizer.filled_sample_count;
+        *filled_count = (*filled_count).min(elapsed.div_duration_f64(SAMPLE_DURATION) as u32);
+    }
+
     /// `is_discarding_caller` means that the timeline is on hold although the carrier sends the caller's audio,
     /// which is logged but not recognized.
     pub fn set_discarding_caller(&mut self, is_discarding_caller: bool) {

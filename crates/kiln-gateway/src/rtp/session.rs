@@ -147,6 +147,7 @@ impl RtpSession {
         }
         if new_address != old_address {
             self.latch = SourceLatch::new(old_address);
+            self.receiver.handle_address_change();
         }
         if parameters.is_answer_pending && self.is_on_hold() && self.early_packets.is_none() {
             (self.early_packets, self.retains_any_source) = (Some(Vec::new()), true);
@@ -328,7 +329,15 @@ impl RtpSession {
 
     /// Starts or ends the hold in `timeline`, after the packets that precede the change.
     pub fn set_hold(&mut self, now: Timestamp, is_on_hold: bool, timeline: &mut Timeline) {
+        let ends_hold = timeline.is_on_hold() && !is_on_hold;
+        if ends_hold && self.receiver.has_hold_sound() && !self.is_move_pending() {
+            // The carrier may play its hold audio until it answers.
+            self.release_early_packets(timeline);
+        }
         self.receiver.set_hold(now, is_on_hold, timeline);
+        if ends_hold && let Some(packet) = self.early_packets.iter().flatten().next() {
+            self.receiver.rewind_silence(packet.received_at);
+        }
         (self.receiver).set_discarding_caller(is_on_hold && !self.is_on_hold());
         if !(self.is_move_pending() || self.parameters.is_answer_pending && self.is_on_hold()) {
             self.release_early_packets(timeline);

@@ -11,6 +11,8 @@ const MAX_SIGNALLING_DELAY: Duration = Duration::from_millis(1600);
 
 /// The sound in one hold's discarded audio.
 pub(super) struct HoldSound {
+    /// The current source has sent a sound in this hold.
+    pub has_sound: bool,
     last_sound_at: Timestamp,
     last_onset_at: Option<Timestamp>,
 }
@@ -18,12 +20,14 @@ pub(super) struct HoldSound {
 impl HoldSound {
     pub fn new(started_at: Timestamp) -> Self {
         Self {
+            has_sound: false,
             last_sound_at: started_at,
             last_onset_at: None,
         }
     }
 
     pub fn record_sound(&mut self, now: Timestamp) {
+        self.has_sound = true;
         if now - std::mem::replace(&mut self.last_sound_at, now) >= MIN_PAUSE {
             self.last_onset_at = Some(now);
         }

@@ -494,7 +494,8 @@ fn packets_that_precede_the_answer_that_ends_a_hold_are_logged() {
     ] {
         let mut call = TestCall::new(build_parameters());
         call.apply_parameters(build_parameters_for(NEGOTIATED, true));
-        call.run_frames(100, &[(NEGOTIATED, 66)]);
+        let hold_sample = if address == MOVED { 66 } else { 0xFF };
+        call.run_frames(100, &[(NEGOTIATED, hold_sample)]);
         call.apply_parameters(RtpParameters {
             is_answer_pending: true,
             ..build_parameters_for(NEGOTIATED, true)
@@ -525,5 +526,29 @@ fn sound_that_starts_just_before_the_end_of_a_hold_is_a_gap() {
             has_gap, expects_gap,
             "{pause_frame_count}, {sound_frame_count}"
         );
+    }
+}
+
+#[test]
+fn hold_audio_that_lasts_until_a_slow_answer_is_neither_speech_nor_a_gap() {
+    for hold_sample in [2, 0xFF] {
+        let mut call = TestCall::new(build_parameters());
+        call.apply_parameters(build_parameters_for(NEGOTIATED, true));
+        call.run_frames(100, &[(NEGOTIATED, hold_sample)]);
+        call.apply_parameters(RtpParameters {
+            is_answer_pending: true,
+            ..build_parameters_for(NEGOTIATED, true)
+        });
+        call.run_frames(50, &[(NEGOTIATED, hold_sample)]);
+        call.apply_parameters(build_parameters());
+        call.run_frames(5, &[(NEGOTIATED, 0xFF)]);
+        for frame in call.timeline.drain_frames() {
+            let loss_flags = frame.flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
+            assert_eq!(
+                (frame.audio[0], loss_flags),
+                (0xFF, 0),
+                "hold_sample {hold_sample}"
+            );
+        }
     }
 }
