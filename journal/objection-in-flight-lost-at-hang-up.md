@@ -14,4 +14,4 @@ Running that step for every agent was rejected: it may have no result, and an ex
 **Cost.** One more `asr` final and one `reasoning` request for such a call. If those stages are down, its closing actions wait for 10 s and `reply_timeout_ms`.
 
 **Tests.** `last_words_reach_the_agent_once_whenever_the_caller_hangs_up`, `last_words_are_transcribed_even_if_they_start_no_step`,
-`last_words_are_noted_once_whenever_the_caller_hangs_up` and `withdrawal_that_a_slow_release_overtakes_is_noted` in `kiln-call`.
+`last_words_are_noted_once_whenever_the_caller_hangs_up` and `withdrawal_during_a_slow_release_stops_the_payout_or_is_noted` in `kiln-call`.

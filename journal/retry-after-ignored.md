@@ -6,8 +6,9 @@
 
 **Cause.** The header was read in those branches alone.
 
-**Fix.** Any response's delay applies to its idempotency key, and the attempt waits it out. A delay beyond the attempt's 34 s is known only to that worker.
+**Fix.** Any response's delay applies to its idempotency key. At first the attempt waited it out, but an independent test of the connectors, by a model, saw retries after 5 s of 20 s and 39 s of 60 s:
+the attempt timed out or moved to another worker. The tool now returns the delay, and the call waits.
 
-**Cost.** The wait occupies a slot of the worker, but no permit.
+**Limit.** The delay is not logged, so a new owner of the call retries at once.
 
-**Test.** `agents/kiln-claims/tests/claims/faulty_systems.rs`.
+**Tests.** `agents/kiln-claims/tests/claims/faulty_systems.rs`, and `retry_waits_for_the_delay_that_the_tool_asks_for` in `kiln-call`.

@@ -64,7 +64,14 @@ pub fn build_toolbox(settings: ToolSettings) -> Result<Toolbox, ClientError> {
         let sender = Arc::clone(&sender);
         async move {
             let outcome = timeout(ATTEMPT_TIMEOUT, sender.run_attempt(&request)).await;
-            outcome.unwrap_or(ToolOutcome::Retry)
+            let outcome = outcome.unwrap_or(ToolOutcome::Retry);
+            match sender.get_key_resume_time(&request) {
+                // The next attempt may go to another worker.
+                Some(time) if outcome == ToolOutcome::Retry => {
+                    ToolOutcome::RetryAfter(time.saturating_duration_since(Instant::now()))
+                }
+                _ => outcome,
+            }
         }
     }))
 }
@@ -103,16 +110,11 @@ struct RequestSender {
 }
 
 impl RequestSender {
-    /// Waits out a `Retry-After` delay before and after `request`, since the next attempt may go to
-    /// another worker.
+    /// Waits out a `Retry-After` delay before `request`.
     async fn run_attempt(self: &Arc<Self>, request: &Request) -> ToolOutcome {
         let resume_time = lock_mutex(&self.resume_times)[request.operation as usize];
         wait_until(self.get_key_resume_time(request).max(Some(resume_time))).await;
-        let outcome = self.send_with_permit(request).await;
-        if matches!(outcome, ToolOutcome::Retry) {
-            wait_until(self.get_key_resume_time(request)).await;
-        }
-        outcome
+        self.send_with_permit(request).await
     }
 
     fn get_key_resume_time(&self, request: &Request) -> Option<Instant> {

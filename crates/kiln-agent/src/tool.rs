@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiln_protocol::worker::{ToolResponse, ToolStatus};
 
@@ -31,6 +32,8 @@ pub enum ToolOutcome {
     AttemptRejected(String),
     /// The outcome is unknown. The platform retries with the same key.
     Retry,
+    /// The same after at least this time, of at most 2 minutes.
+    RetryAfter(Duration),
     /// No retry can determine the outcome. The platform parks the action for an operator.
     NeedsOperator,
 }
@@ -38,18 +41,25 @@ pub enum ToolOutcome {
 impl From<ToolOutcome> for ToolResponse {
     fn from(outcome: ToolOutcome) -> Self {
         let is_attempt_only = matches!(outcome, ToolOutcome::AttemptRejected(_)).then_some(true);
+        let retry_delay_ms = match outcome {
+            ToolOutcome::RetryAfter(delay) => {
+                Some(delay.as_millis().try_into().unwrap_or(u32::MAX))
+            }
+            _ => None,
+        };
         let (status, body) = match outcome {
             ToolOutcome::Succeeded(body) => (ToolStatus::Succeeded, body),
             ToolOutcome::Rejected(body) | ToolOutcome::AttemptRejected(body) => {
                 (ToolStatus::Rejected, body)
             }
-            ToolOutcome::Retry => (ToolStatus::Retry, String::new()),
+            ToolOutcome::Retry | ToolOutcome::RetryAfter(_) => (ToolStatus::Retry, String::new()),
             ToolOutcome::NeedsOperator => (ToolStatus::NeedsOperator, String::new()),
         };
         Self {
             status: status.into(),
             body,
             is_attempt_only,
+            retry_delay_ms,
             ..Default::default()
         }
     }

@@ -15,6 +15,8 @@ use crate::{CommittedAction, Context, Output, RequestBody, RequestId};
 
 const MIN_BACKOFF_MS: u32 = 200;
 const MAX_BACKOFF_MS: u32 = 8_000;
+/// The longest delay that a tool can ask for.
+const MAX_RETRY_DELAY_MS: u32 = 120_000;
 /// A new owner retries for this long if only the wall clocks, which may differ, show that the retry limit has passed.
 const MIN_INHERITED_RETRY_TIME: Duration = Duration::from_secs(120);
 
@@ -242,6 +244,8 @@ impl Actions {
                 _ if execution.request != Some(id) => continue,
                 ToolStatus::Retry => {
                     execution.schedule_retry(self.call_id, context);
+                    let delay = to_duration(response.retry_delay_ms().min(MAX_RETRY_DELAY_MS));
+                    execution.deadline = execution.deadline.max(context.now + delay);
                     return None;
                 }
                 ToolStatus::Succeeded => ActionStatus::Succeeded,

@@ -123,6 +123,22 @@ async fn slow_request_gets_no_hedge_over_the_limit_and_a_waiting_payout_follows_
 }
 
 #[tokio::test]
+async fn response_passes_retry_after_to_the_call() {
+    let url = start_server(async || (StatusCode::ACCEPTED, [("retry-after", "100")])).await;
+    let toolbox = build_toolbox(ToolSettings {
+        url,
+        ..Default::default()
+    })
+    .unwrap();
+    let call = ToolCall {
+        tool: Operation::PayOffer.tool_name().into(),
+        ..Default::default()
+    };
+    let delay_ms = toolbox.invoke(call).await.retry_delay_ms();
+    assert!((1..=100_000).contains(&delay_ms), "{delay_ms} ms");
+}
+
+#[tokio::test]
 async fn retry_waits_for_retry_after() {
     let times = record_payout_requests(Duration::ZERO, |count| match count {
         1 => (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")]).into_response(),

@@ -31,9 +31,13 @@ impl Call {
             return;
         }
         let has_pending_sound = !self.recognizer.is_idle();
+        let may_object = self.may_object();
         let consent = self.consents.find_consent_mut(append.entry.action_id);
         if let Some(kind) = consent.and_then(|consent| {
-            consent.interpret_sequence(append, entries, has_pending_sound, context.now)
+            // A stored release is not used before the caller's newest words are judged.
+            let is_paused = may_object && consent.needs_approval();
+            (consent.interpret_sequence(append, entries, has_pending_sound, context.now))
+                .filter(|kind| !(is_paused && matches!(kind, Kind::ActionReleased(_))))
         }) {
             self.consents.sequence_client.finish_append();
             self.append_record(kind, context);
@@ -140,7 +144,7 @@ impl Call {
         }
         let append = (self.consents.find_next_append(self.has_input_ended()))
             .and_then(|append| self.defer_late_release(append, context.now));
-        // A release cannot be revoked, so the agent first judges the caller's newest words.
+        // The agent first judges the caller's newest words.
         let is_paused = append.as_ref().is_some_and(|append| {
             append.entry.kind() == EntryKind::Release
                 && (self.consents.find_consent(append.entry.action_id))

@@ -95,8 +95,10 @@ impl Call {
     }
 
     /// Handles the stop of the owner's stream, which is a hang-up unless another stream follows.
-    pub fn handle_stream_stop(&mut self) {
-        self.has_stream_stopped = true;
+    pub fn handle_stream_stop(&mut self, context: &mut Context) {
+        if !self.has_stream_stopped && !self.phase.is_line_closed() {
+            self.append_record(Kind::StreamStopped(Default::default()), context);
+        }
     }
 
     /// Returns whether the caller is on hold for a transfer, or about to be, so that the agent has

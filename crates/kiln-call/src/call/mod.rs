@@ -412,6 +412,11 @@ impl Call {
                 // The pass may have advanced the consents before this record.
                 self.wakeup.wake_at_frame(0);
             }
+            match kind {
+                Kind::StreamStopped(_) => self.has_stream_stopped = true,
+                Kind::OwnerChanged(_) => self.has_stream_stopped = false,
+                _ => {}
+            }
             self.phase.apply_record(kind);
             self.playout.recent_segments.apply_record(kind);
         }

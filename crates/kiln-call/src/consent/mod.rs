@@ -123,12 +123,13 @@ impl Consents {
         Ok(Some(TemplateReply::new(id, &script, kind, invites_key)))
     }
 
-    /// Returns the next entry to store. A refusal overtakes a release, and both a refusal and a
+    /// Returns the next entry to store. A refusal overtakes a release but no retraction, and both a refusal and a
     /// rejection precede the request that follows them.
     pub fn find_next_append(&self, has_input_ended: bool) -> Option<Append> {
         let unstored = (self.pending.iter())
             .filter_map(|consent| Some((consent, consent.find_unstored_entry(has_input_ended)?)));
-        let (consent, kind) = unstored.min_by_key(|(_, kind)| *kind != EntryKind::Refusal)?;
+        let (consent, kind) = unstored
+            .min_by_key(|(_, kind)| !matches!(kind, EntryKind::Refusal | EntryKind::Retraction))?;
         Some(consent.build_append(self.call_id, kind))
     }
 
@@ -333,12 +334,7 @@ impl Consents {
             }
             ActionStatus::Parked => {
                 let (action, notification) = (consent.action.clone(), consent.notification.take());
-                match consent.stage {
-                    Stage::Releasing { .. } => {
-                        consent.stage = Stage::StoringResult(EntryKind::Retraction)
-                    }
-                    _ => drop(self.pending.remove(index)),
-                }
+                self.abandon_consent(index);
                 self.remove_withdrawn(|earlier| has_same_effect(earlier, &action));
                 return notification;
             }
@@ -348,18 +344,32 @@ impl Consents {
                 }
             }
             ActionStatus::Refused => {
-                let consent = self.pending.remove(index);
-                for later in &mut self.pending[index..] {
-                    later.is_refusal_stored |= consent.is_refused_by_plan
+                let (action, is_refused_by_plan) =
+                    (consent.action.clone(), consent.is_refused_by_plan);
+                for later in &mut self.pending[index + 1..] {
+                    later.is_refusal_stored |= is_refused_by_plan
                         && later.is_refused_by_plan
-                        && has_same_effect(&later.action, &consent.action);
+                        && later.is_refused(false)
+                        && has_same_effect(&later.action, &action);
                 }
+                self.abandon_consent(index);
                 self.speech.reset_request_count();
-                self.remove_withdrawn(|earlier| has_same_effect(earlier, &consent.action));
+                self.remove_withdrawn(|earlier| has_same_effect(earlier, &action));
             }
             _ => drop(self.pending.remove(index)),
         }
         None
+    }
+
+    /// Removes the consent at `index`, after a retraction if its release may be stored.
+    fn abandon_consent(&mut self, index: usize) {
+        let consent = &mut self.pending[index];
+        if matches!(consent.stage, Stage::Releasing { .. }) {
+            consent.stage = Stage::StoringResult(EntryKind::Retraction);
+            consent.is_refusal_stored = false;
+        } else {
+            self.pending.remove(index);
+        }
     }
 
     /// Forgets the withdrawn actions that a later decision supersedes.

@@ -210,11 +210,11 @@ impl PendingConsent {
                 Kind::SequenceRead(SequenceRead { id, length })
             }
             EntryKind::Refusal => match sequence::find_effective_release(&entries[..index]) {
-                Some(release) if sequence::is_same_action(release, &append.entry) => {
-                    Kind::ActionReleased(ActionReleased { id })
+                Some(release) if !sequence::is_same_action(release, &append.entry) => {
+                    finish_action(ActionStatus::Duplicate)
                 }
-                Some(_) => finish_action(ActionStatus::Duplicate),
-                None => finish_action(ActionStatus::Refused),
+                // The action's own release is unused, and a retraction follows.
+                _ => finish_action(ActionStatus::Refused),
             },
             EntryKind::Release => Kind::ActionReleased(ActionReleased { id }),
             _ => Kind::ResultStored(ResultStored { id }),

@@ -266,3 +266,23 @@ fn transfer_may_ring_for_three_minutes() {
     session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 30_000);
     assert!(session.host.call.is_line_closed());
 }
+
+#[test]
+fn stopped_stream_is_a_hang_up_after_a_takeover_unless_another_followed() {
+    for (has_new_owner, expected) in [
+        (false, CloseReason::CallerHungUp),
+        (true, CloseReason::Lost),
+    ] {
+        let mut host = Session::start_after_greeting().host;
+        host.call.handle_stream_stop(&mut host.context);
+        if has_new_owner {
+            host.append_media_record(kiln_protocol::record::record::Kind::OwnerChanged(
+                Default::default(),
+            ));
+        }
+        host.run_until(host.context.now + std::time::Duration::from_secs(3));
+        host.take_over(false, true);
+        host.run_until(host.context.now + std::time::Duration::from_secs(60));
+        assert_eq!(host.close_reason, Some(expected));
+    }
+}

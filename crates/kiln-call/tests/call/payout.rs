@@ -205,18 +205,21 @@ fn withdrawal_while_the_payout_is_in_flight_is_answered_and_noted() {
 }
 
 #[test]
-fn withdrawal_that_a_slow_release_overtakes_is_noted() {
-    let mut session = Session::start_at_approval();
-    session.host.sequence_delay = Duration::from_secs(4);
-    session.send_silence(4_000);
-    session.say_sentence("no stop");
-    session.wait_for_words("reference");
-    assert_eq!(session.finish_call(), 1);
-    let mut ledger = session.host.stages.ledger.iter();
-    assert!(
-        ledger.any(|entry| entry.request.body.contains("no stop")),
-        "the objection was not noted"
-    );
+fn withdrawal_during_a_slow_release_stops_the_payout_or_is_noted() {
+    for delay_ms in (4_000..8_400).step_by(200) {
+        let mut session = Session::start_at_approval();
+        session.host.sequence_delay = Duration::from_secs(4);
+        session.send_silence(delay_ms);
+        let is_sent = session.is_payout_released();
+        session.say_sentence("no stop");
+        session.send_silence(15_000);
+        assert_eq!(session.finish_call(), u64::from(is_sent), "{delay_ms} ms");
+        let mut ledger = session.host.stages.ledger.iter();
+        assert!(
+            !is_sent || ledger.any(|entry| entry.request.body.contains("no stop")),
+            "{delay_ms} ms"
+        );
+    }
 }
 
 #[test]

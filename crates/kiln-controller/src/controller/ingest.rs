@@ -212,9 +212,9 @@ impl Controller {
                 );
                 if is_redirect
                     && paths.can_signal(route)
-                    && let Some(call) = &mut hosted.call
+                    && self.drive_call(index, Call::handle_stream_stop).is_err()
                 {
-                    call.handle_stream_stop();
+                    return Ok(());
                 }
                 _ = self.advance_paths(index);
             }

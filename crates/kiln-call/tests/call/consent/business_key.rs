@@ -152,8 +152,8 @@ fn call_has_no_long_silence_in_an_outage_of_ten_minutes() {
 }
 
 #[test]
-fn refusal_after_the_hold_wins_only_if_it_is_stored_first() {
-    for (is_release_stored, expected) in [(false, Refused), (true, Succeeded)] {
+fn refusal_after_the_hold_wins_until_the_action_is_sent() {
+    for is_release_stored in [false, true] {
         let mut session = start_in_hold();
         session.host.archive.is_unavailable = !is_release_stored;
         session.host.sequence_delay = Duration::from_secs(4);
@@ -161,7 +161,7 @@ fn refusal_after_the_hold_wins_only_if_it_is_stored_first() {
         session.say_sentence("stop");
         session.send_silence(1_000);
         session.host.archive.is_unavailable = false;
-        assert_eq!(session.settle_call(), [expected]);
+        assert_eq!(session.settle_call(), [Refused]);
     }
 }
 
@@ -410,4 +410,25 @@ fn late_refusal_of_an_earlier_call_does_not_refuse_for_the_redial() {
     redial.take_turn("payout");
     redial.say_sentence("yes");
     assert_eq!(redial.settle_call(), [Withdrawn, Succeeded]);
+}
+
+#[test]
+fn refusal_stops_an_unsent_action_whose_release_is_already_stored() {
+    for words in ["no stop", "hello cancellation"] {
+        for has_takeover in [false, true] {
+            let mut session = start_in_hold();
+            session.host.sequence_delay = Duration::from_secs(60);
+            session.send_silence(4_000);
+            session.take_turn(words);
+            session.host.sequence_delay = Duration::from_millis(30);
+            if has_takeover {
+                session.host.take_over(true, false);
+            }
+            session.wait_for_words("That is cancelled. Anything else?");
+            assert_eq!(session.count_requests("test_pay"), 0);
+            session.take_turn("payout");
+            session.say_sentence("yes");
+            assert_eq!(session.settle_call().last(), Some(&Succeeded), "{words}");
+        }
+    }
 }

@@ -352,3 +352,20 @@ fn key_that_confirms_no_silence_is_followed_by_a_spoken_question() {
         assert_eq!(session.close_call(CloseReason::CallerHungUp), [expected]);
     }
 }
+
+/// Each loss could hide a withdrawal, so no hold completes.
+#[test]
+#[should_panic(expected = "the approval was not paid")]
+fn known_issue_approval_is_paid_on_a_line_with_frequent_short_losses() {
+    let mut session = start_after_key_request();
+    session.before_frame =
+        Box::new(|host| CallerFrame::LOST * u8::from(host.frames.len() % 150 < 4));
+    for _ in 0..3 {
+        session.send_frame(Silence, 0, b'1');
+        let start = session.get_time();
+        session.wait_until(|session| {
+            session.is_payout_released() || session.get_heard_text(start).ends_with("press 1.")
+        });
+    }
+    assert!(session.is_payout_released(), "the approval was not paid");
+}
