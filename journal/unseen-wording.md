@@ -29,9 +29,14 @@ The turns in `agents/kiln-claims/tests/claims/turns` are model-labelled, by the 
 | `first`, used for development | 577 | 238 | | 7 | |
 | `second`, written before the fix and held out | 277 | 115 | 7 | 10 | 11 |
 | `third`, written after the fix | 382 | 128 | 39 | 11 | 68 |
+| `fourth`, written after the fixes for `third` | 145 | 41 | 8 | 1 | 19 |
+| `fifth`, only remarks, written after the fixes for `fourth` | 50 | 17 | 5 | 0 | 10 |
 
-`third` is the fair estimate, because the author remembered `second` while writing the word lists. Most of its wrong turns had a word
-about the loss beside the objection ("the builder's insurers are paying"). So words about insurance and payment now need an explanation in any clause.
+The last three are the fair estimates, because the author remembered `second` while writing the word lists: 20-30% of the wrong consequences remained on new
+wording, and a third of new harmless remarks cost a question. Each set was then used for development, so the test's own counts are lower.
+
+Most wrong turns in `third` had a word about the loss beside the objection ("the builder's insurers are paying"). So words about insurance and payment need an explanation
+in any clause. In `fourth`, 13 of 30 harmless remarks cost a question. A list of everyday words, used only before an offer, left 10 of 30 in `fifth`.
 
 ## What failed
 

@@ -70,9 +70,10 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
         body["error"].is_null(),
         "a successful response has an `error`",
     )?;
+    let mut body = body.clone();
+    normalize_integers(&mut body);
     let result = match request.operation {
         Operation::LookUpPolicy => {
-            let mut body = body.clone();
             let claims = body
                 .as_object_mut()
                 .and_then(|fields| fields.remove("unpaid_claims"));
@@ -92,7 +93,7 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
         }
         Operation::OpenClaim => {
             let (new_claim, claim): (NewClaim, _) =
-                (parse_request(request)?, validate_claim(body)?);
+                (parse_request(request)?, validate_claim(&body)?);
             require_same_policy(&claim.policy_number, &new_claim.policy_number)?;
             require(
                 !new_claim.distinct_from.contains(&claim.claim_id),
@@ -104,7 +105,7 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
             })
         }
         Operation::LookUpClaim => {
-            let (query, claim): (ClaimQuery, _) = (parse_request(request)?, validate_claim(body)?);
+            let (query, claim): (ClaimQuery, _) = (parse_request(request)?, validate_claim(&body)?);
             require(
                 claim.claim_id == query.claim_id,
                 "`claim_id` differs from the request's",
@@ -112,7 +113,7 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
             serde_json::to_string(&claim)
         }
         Operation::PayOffer => {
-            let (offer, payment): (Offer, _) = (parse_request(request)?, validate_payment(body)?);
+            let (offer, payment): (Offer, _) = (parse_request(request)?, validate_payment(&body)?);
             let is_same_offer =
                 payment.offer_id == offer.offer_id && payment.amount == offer.amount;
             require(
@@ -126,10 +127,27 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
     Ok(result.expect("the API's types have string keys"))
 }
 
+/// Converts whole numbers such as `2400.0`, which JSON Schema counts as integers, if `f64` holds them exactly.
+fn normalize_integers(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(normalize_integers),
+        Value::Object(fields) => fields.values_mut().for_each(normalize_integers),
+        _ => {
+            let exact_range = 0.0..(1_u64 << f64::MANTISSA_DIGITS) as f64;
+            if let Some(number) = value
+                .as_f64()
+                .filter(|number| number.fract() == 0.0 && exact_range.contains(number))
+            {
+                *value = (number as u64).into();
+            }
+        }
+    }
+}
+
 fn validate_claim(body: &Value) -> Result<Claim, Defect> {
     let mut claim: Claim = parse_value(body)?;
     require(
-        is_valid_key(&claim.claim_id),
+        (1..=255).contains(&claim.claim_id.len()) && !claim.claim_id.contains(char::is_control),
         "`claim_id` is not a valid key",
     )?;
     claim.is_payment_pending = body["payment"]["status"] == "pending";
@@ -231,6 +249,40 @@ mod tests {
             .unwrap()
             .extend(fields.as_object().unwrap().clone());
         base
+    }
+
+    #[test]
+    fn whole_floats_and_any_claim_id_are_valid() {
+        for (amount, is_valid) in [(2400.0, true), (2400.5, false), (1e19, false)] {
+            let claim = json!({
+                "claim_id": "schäden/7", "policy_number": "1", "cover": {"cover_limit": 1e4, "excess": 50.0},
+                "offer": {"offer_id": "o-1", "amount": amount},
+                "payment": {"offer_id": "o-1", "amount": amount, "reference": 7.0},
+            });
+            let outcome = parse_exchange(
+                Operation::LookUpClaim,
+                json!({"claim_id": "schäden/7"}),
+                200,
+                claim,
+            );
+            assert_eq!(
+                matches!(outcome, ToolOutcome::Succeeded(_)),
+                is_valid,
+                "{amount}"
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the payment is unconfirmed")]
+    fn known_issue_reference_beyond_64_bits_is_accepted() {
+        let offer = json!({"offer_id": "o-1", "amount": 2400});
+        let payment = merge_fields(offer.clone(), json!({"reference": 2e19}));
+        let outcome = parse_exchange(Operation::PayOffer, offer, 200, payment);
+        assert!(
+            matches!(outcome, ToolOutcome::Succeeded(_)),
+            "the payment is unconfirmed"
+        );
     }
 
     #[test]

@@ -68,6 +68,7 @@ impl Step<'_> {
             && self.closing == Closing::NextQuestion
             && !matches!(self.state.confirmation, Some(Confirmation::SeparateLoss))
             && self.state.due_cancellations.is_empty()
+            && !(self.state.needs_read_back() && utterance.matches(Rule::PolicyDoubt))
             && self.state.partial_digits.is_empty()
             && self.state.payout == Payout::Idle
             && (utterance.matches_any(&[Rule::Withdrawal, Rule::PayoutHold])

@@ -6,26 +6,29 @@
 use super::Step;
 use super::details::has_content;
 use super::doubts::Doubt;
+use super::payout::has_payout;
 use super::read_back::ReadBack;
 use super::selection::POSITION_RULES;
 use super::state::{Notice, Payout, Phase, push_unique};
 use crate::language::explanation::{
-    find_unexplained_clauses, has_unexplained_match, mentions_loss,
+    find_unexplained_clauses, has_unexplained_match, is_unexplained_remark, mentions_loss,
 };
 use crate::language::number::find_dictation;
 use crate::language::{Rule, Utterance};
 
 /// Returns whether `utterance` may say that the caller is not the policyholder.
 fn may_name_other_holder(utterance: &Utterance) -> bool {
+    let has_unexplained_person = || match mentions_loss(utterance) {
+        true => find_unexplained_clauses(utterance, &[Rule::Bystander])
+            .into_iter()
+            .any(|clause| {
+                utterance.matches_in(Rule::ThirdPerson, clause.clone())
+                    && utterance.matches_in(Rule::FirstPerson, clause)
+            }),
+        false => is_unexplained_remark(utterance, &[Rule::Bystander]),
+    };
     utterance.matches(Rule::HolderMention)
-        || (utterance.matches(Rule::ThirdPerson)
-            && find_unexplained_clauses(utterance, &[Rule::Bystander])
-                .into_iter()
-                .any(|clause| {
-                    utterance.matches_in(Rule::ThirdPerson, clause.clone())
-                        && (!mentions_loss(utterance)
-                            || utterance.matches_in(Rule::FirstPerson, clause))
-                }))
+        || (utterance.matches(Rule::ThirdPerson) && has_unexplained_person())
 }
 
 impl Step<'_> {
@@ -40,8 +43,13 @@ impl Step<'_> {
             utterance
                 .matches_any(&[Rule::AccountDoubt, Rule::BankChange])
                 .then_some(Doubt::Account),
-            (utterance.matches(Rule::PaymentMention) && !self.has_unsent_payout())
-                .then_some(Doubt::Payment),
+            (utterance.matches(Rule::PaymentMention)
+                && !self
+                    .state
+                    .get_claim()
+                    .is_some_and(|claim| has_payout(claim, self.state.payout))
+                && !self.has_unsent_payout())
+            .then_some(Doubt::Payment),
         ];
         self.has_raised_doubt |= doubts.iter().any(Option::is_some);
         // The question about the holder alone would not cover "give it to her".
@@ -131,8 +139,10 @@ impl Step<'_> {
             || (self.is_about_payment()
                 && has_unexplained_match(utterance, Rule::PaymentQualifier, &rules))
             || (has_claim
-                && (judges_each_clause || !mentions_loss(utterance))
-                && !find_unexplained_clauses(utterance, &rules).is_empty());
+                && match judges_each_clause {
+                    true => !find_unexplained_clauses(utterance, &rules).is_empty(),
+                    false => is_unexplained_remark(utterance, &rules),
+                });
         (is_unexplained
             || (self.has_unsent_payout()
                 && (utterance.matches_any(&[Rule::Hesitation, Rule::HolderMention])

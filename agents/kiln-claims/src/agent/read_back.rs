@@ -168,7 +168,7 @@ impl Step<'_> {
     }
 
     /// Drops the policy and its claims, which a note disowns. Returns false, and hands the call over,
-    /// if one of them has a payout.
+    /// if one of them has a payout, or the caller may mean only one of several.
     pub(super) fn reject_policy(&mut self, utterance: &Utterance) -> bool {
         // The words are about the new loss, so the earlier claims stand.
         if self.state.is_between_claims() {
@@ -179,6 +179,7 @@ impl Step<'_> {
             .state
             .iter_policy_claims()
             .any(|(claim, payout)| has_payout(claim, payout))
+            || self.state.iter_policy_claims().count() > 1
         {
             self.hand_over(NoteKind::Request, utterance);
             self.cancel_unsent_payouts();

@@ -48,8 +48,12 @@ impl Step<'_> {
             self.record_doubts(&utterance, None);
         }
         let is_accepted = !is_doubt_answer && self.accept_read_back(&utterance);
-        if is_doubt_answer {
-            // The offer or the ending follows.
+        let is_mixed_answer = asked_doubt.is_some()
+            && utterance.matches(Rule::MixedAnswer)
+            && !utterance.matches_any(&[Rule::Emergency, Rule::Transfer, Rule::PaymentRefusal])
+            && self.find_handover_reason(&utterance).is_none();
+        if is_doubt_answer || is_mixed_answer {
+            // The offer, the ending or the same question follows.
         } else if (is_accepted || self.state.needs_read_back())
             && self.state.confirmation.is_none()
             && !self.input.has_gap
@@ -76,7 +80,10 @@ impl Step<'_> {
             || (self.state.needs_read_back()
                 && self.state.read_back == ReadBack::Doubted
                 && utterance.matches(Rule::LeadingYes));
-        if is_question_repeated && self.closing == Closing::NextQuestion {
+        if is_question_repeated
+            && !utterance.matches(Rule::Repeat)
+            && self.closing == Closing::NextQuestion
+        {
             self.remark = "I need a clear yes or no.".into();
         }
         self.keep_unused_words(&utterance);

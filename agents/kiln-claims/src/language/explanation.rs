@@ -4,6 +4,9 @@
 //! each of its words is neutral or part of a request that the agent serves.
 
 use std::ops::Range;
+use std::sync::LazyLock;
+
+use rustc_hash::FxHashSet;
 
 use super::{Rule, Utterance};
 
@@ -31,6 +34,45 @@ const EXPLAINED_RULES: [Rule; 19] = [
 ];
 const LOSS_RULES: [Rule; 2] = [Rule::LossSubject, Rule::Loss];
 
+/// Returns whether `word` is a regular inflection of a word in `everyday_words.txt`. That list has
+/// no negation, third person or word about money, identity or insurance.
+fn is_everyday_word(word: &str) -> bool {
+    static WORDS: LazyLock<FxHashSet<&str>> = LazyLock::new(|| {
+        include_str!("everyday_words.txt")
+            .split_whitespace()
+            .collect()
+    });
+    let mut stems = [
+        "s", "es", "ed", "ing", "ly", "er", "est", "ies", "ied", "ily",
+    ]
+    .into_iter()
+    .filter_map(|suffix| word.strip_suffix(suffix));
+    WORDS.contains(word)
+        || stems.any(|stem| {
+            ["", "e", "y"]
+                .iter()
+                .any(|ending| WORDS.contains(format!("{stem}{ending}").as_str()))
+        })
+}
+
+/// Returns whether `utterance` is not about the loss, and has a word that is neither explained nor an
+/// everyday one. Everyday words can withdraw an approval ("park it"), so this does not suit a turn after an offer.
+pub(crate) fn is_unexplained_remark(utterance: &Utterance, context_rules: &[Rule]) -> bool {
+    !mentions_loss(utterance)
+        && std::iter::zip(
+            &utterance.words,
+            mark_explained_words(utterance, context_rules),
+        )
+        .any(|(word, is_explained)| !is_explained && !is_everyday_word(word))
+}
+
+fn mark_explained_words(utterance: &Utterance, context_rules: &[Rule]) -> Vec<bool> {
+    let is_matched = utterance.mark_matches(&[&EXPLAINED_RULES, context_rules].concat());
+    (std::iter::zip(&utterance.words, is_matched))
+        .map(|(word, is_matched)| is_matched || !word.starts_with(char::is_alphabetic))
+        .collect()
+}
+
 pub(crate) fn mentions_loss(utterance: &Utterance) -> bool {
     utterance.matches_any(&LOSS_RULES)
 }
@@ -41,10 +83,8 @@ pub(crate) fn find_unexplained_clauses(
     utterance: &Utterance,
     context_rules: &[Rule],
 ) -> Vec<Range<usize>> {
-    let is_explained = utterance.mark_matches(&[&EXPLAINED_RULES, context_rules].concat());
+    let is_explained = mark_explained_words(utterance, context_rules);
     let is_about_loss = utterance.mark_matches(&LOSS_RULES);
-    let is_number =
-        |index: usize| utterance.words[index].starts_with(|first: char| !first.is_alphabetic());
     let ends = utterance
         .iter_matches(Rule::StatementStart)
         .map(|range| range.start);
@@ -52,9 +92,7 @@ pub(crate) fn find_unexplained_clauses(
         .scan(0, |start, end| Some(std::mem::replace(start, end)..end))
         .filter(|clause| {
             !clause.clone().any(|index| is_about_loss[index])
-                && clause
-                    .clone()
-                    .any(|index| !is_explained[index] && !is_number(index))
+                && clause.clone().any(|index| !is_explained[index])
         })
         .collect()
 }

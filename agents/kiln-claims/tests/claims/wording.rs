@@ -7,10 +7,12 @@ use rand::prelude::*;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
-const CORPORA: [&str; 3] = [
+const CORPORA: [&str; 5] = [
     include_str!("turns/first.txt"),
     include_str!("turns/second.txt"),
     include_str!("turns/third.txt"),
+    include_str!("turns/fourth.txt"),
+    include_str!("turns/fifth.txt"),
 ];
 /// Marks a turn that still has an unintended consequence.
 const KNOWN_ISSUE_PREFIX: &str = "! ";
