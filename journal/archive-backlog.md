@@ -46,8 +46,8 @@ and 8,868 calls were refused, 1,564 of them by the log. Memory grew by 0.5 MB a 
 the extents. A closed call's list of extents is therefore now evicted too. That change has not been measured.
 
 ## Limits
-A restart replays the whole backlog before it serves: 2 s for 800 MB. All records are in memory until the first
-eviction after it. Reading a backlog from a cold disk has not been timed. See `known_issue_restart_in_an_outage_needs_no_more_memory`.
+A restart replays the whole backlog before it serves: 2 s for 800 MB.
+Reading a backlog from a cold disk has not been timed. [Its memory](replay-memory.md) was reduced later.
 
 ## The drain and the remaining growth
 A later full run refused 3.4% of calls, reached 792 MB and stuttered in its drain. These runs had eight cores, one run a row.

@@ -19,7 +19,7 @@ pub(crate) use generated::*;
 const CONTROL_TAG: u8 = 1;
 const APPEND_TAG: u8 = 2;
 const RETRANSMISSION_TAG: u8 = 3;
-/// A journal entry that only the process which wrote it reads.
+/// A journal entry that repeats data for its eviction, and changes no log.
 pub(crate) const SPILL_TAG: u8 = 4;
 pub(crate) const FRAGMENT_TAG: u8 = 5;
 pub(crate) const LAST_FRAGMENT_TAG: u8 = 6;

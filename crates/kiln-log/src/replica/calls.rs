@@ -5,8 +5,9 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_protocol::{CallId, Timestamp};
-use kiln_store::{JournalKind, Location};
+use kiln_archive::CallSummary;
+use kiln_protocol::{CallId, Message as _, Timestamp};
+use kiln_store::{JournalKind, Location, compute_crc32c};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::checkpoints::Checkpoints;
@@ -121,6 +122,10 @@ pub struct Replay {
     pub(super) archived_calls: ArchivedCalls,
     pub(super) addresses: AddressMap,
     pub(super) clean_stop: Option<CleanStop>,
+    /// The closed calls whose records are in memory, by the checksum of their spill.
+    closed_calls: FxHashMap<u32, CallId>,
+    /// The encoded summaries of the calls whose records are evicted.
+    pub(super) summaries: FxHashMap<CallId, Bytes>,
 }
 
 /// During a replay, all of the journal is synced and nothing can be appended.
@@ -132,14 +137,44 @@ impl Backing for ReplayedJournal {
     }
 }
 
+/// Bytes that an earlier process has spilled.
+struct ReplayedSpill<'a> {
+    bytes: &'a [u8],
+    address: u64,
+}
+
+impl Backing for ReplayedSpill<'_> {
+    fn secure(&mut self, extents: &mut Option<Extents>, bytes: &[u8]) -> bool {
+        *extents = (bytes == self.bytes).then(|| Extents::from_range(self.address, bytes.len()));
+        extents.is_some()
+    }
+}
+
 impl Replay {
     /// Applies the next blob of the journals.
     pub fn apply_blob(&mut self, kind: JournalKind, location: Location, blob: &[u8]) {
-        if blob.first() != Some(&SPILL_TAG)
-            && let Err(error) = decode_message(Bytes::copy_from_slice(blob))
-                .and_then(|message| self.apply_message(kind, location, message))
+        if let [SPILL_TAG, bytes @ ..] = blob {
+            self.evict_spilled_records(location, bytes);
+        } else if let Err(error) = decode_message(Bytes::copy_from_slice(blob))
+            .and_then(|message| self.apply_message(kind, location, message))
         {
             tracing::warn!(?kind, ?location, %error, "skipped an invalid journal entry");
+        }
+    }
+
+    /// Keeps the records of a long archive outage out of memory.
+    fn evict_spilled_records(&mut self, location: Location, bytes: &[u8]) {
+        if let Some(call_id) = self.closed_calls.remove(&compute_crc32c(0, bytes))
+            && let Some((log, _)) = self.logs.get_mut(&call_id)
+        {
+            let mut summary = CallSummary::default();
+            for record in &log.records {
+                summary.apply_record(&record.body);
+            }
+            let address = self.addresses.push_blob(location) + 1;
+            log.evict_records(&mut ReplayedSpill { bytes, address });
+            self.summaries
+                .insert(call_id, summary.encode_to_vec().into());
         }
     }
 
@@ -167,9 +202,14 @@ impl Replay {
                         (Entry::Vacant(_), _) => continue,
                     };
                     let previous_count = log.frames.end();
+                    let was_closed = log.is_close_committed();
                     let _ = log.apply_run(&run, &message, end_address - runs.len() as u64);
                     if log.is_close_committed() {
                         log.evict_frames(0, 0, &mut ReplayedJournal);
+                        if !was_closed {
+                            self.closed_calls
+                                .insert(log.compute_record_checksum(), run.call_id);
+                        }
                     } else if log.frames.end() / EVICTED_BLOCK_FRAMES
                         > previous_count / EVICTED_BLOCK_FRAMES
                     {
@@ -189,7 +229,12 @@ impl Replay {
                     .or_insert_with(|| (StoredLog::new(origin), segment));
                 let end_address = (kind == JournalKind::Entries)
                     .then(|| self.addresses.push_blob(location) + u64::from(location.length));
+                let was_closed = log.is_close_committed();
                 log.merge_state(&state, end_address);
+                if log.is_close_committed() && !was_closed {
+                    self.closed_calls
+                        .insert(log.compute_record_checksum(), state.call_id);
+                }
                 if end_address.is_some() {
                     log.evict_frames(0, max_resident_count, &mut ReplayedJournal);
                 }

@@ -96,7 +96,7 @@ impl Disk {
         self.addresses.push_blob(location);
     }
 
-    /// Appends a copy of `bytes` that a replay ignores, unless the journal is full.
+    /// Appends a copy of `bytes` that a replay does not apply, unless the journal is full.
     pub fn spill(&mut self, bytes: &[u8]) -> Option<Extents> {
         let usage = self.journals.usage();
         (!usage.is_over_limit() && usage.backlog_bytes < usage.max_backlog_bytes / 32).then(|| {

@@ -146,6 +146,10 @@ impl Replica {
                 .map(|(call_id, (log, checkpoint_segment))| {
                     let mut call = Call::new(log, false, 0, now);
                     call.checkpoints.first_segment = checkpoint_segment;
+                    if let Some(summary) = replay.summaries.get(&call_id) {
+                        call.summary = summary.clone();
+                        call.summarized_record_count = call.log.record_count() as usize;
+                    }
                     (call_id, call)
                 })
                 .collect(),

@@ -73,6 +73,17 @@ impl StoredLog {
         let frames = start.max(self.archived_frame_count)..self.frames.end();
         self.frames.evict_blocks(frames, backing);
         self.frames.evict_index(backing);
+        self.evict_records(backing);
+    }
+
+    /// Returns the checksum of the bytes that [`Self::evict_records`] would spill.
+    pub fn compute_record_checksum(&self) -> u32 {
+        let records = self.records.clone();
+        compute_crc32c(0, &SpilledRecords { records }.encode_to_vec())
+    }
+
+    /// All entries must be committed.
+    pub fn evict_records(&mut self, backing: &mut impl Backing) {
         if self.has_evicted_records() {
             return;
         }

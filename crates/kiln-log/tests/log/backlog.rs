@@ -239,14 +239,15 @@ fn call_that_exceeds_the_message_limit_is_recovered_during_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "the replay keeps the backlog's records in memory")]
-fn known_issue_restart_in_an_outage_needs_no_more_memory() {
-    let (mut cluster, ..) = build_backlog();
+fn restart_in_an_outage_keeps_the_records_of_closed_calls_out_of_memory() {
+    let (mut cluster, owners, closed_id) = build_backlog();
     let record_count = cluster.get_replica(0).count_resident_records();
-    cluster.kill_node(0, false);
-    cluster.start_node(0);
-    assert!(
-        cluster.get_replica(0).count_resident_records() <= record_count,
-        "the replay keeps the backlog's records in memory"
-    );
+    for slot in [0, 1, 2, 0] {
+        cluster.kill_node(slot, false);
+        cluster.start_node(slot);
+        assert!(cluster.get_replica(slot).count_resident_records() <= record_count);
+        cluster.wait_until_ready();
+        cluster.run_for(4000);
+    }
+    finish_backlog(&mut cluster, owners, closed_id);
 }
