@@ -6,7 +6,7 @@ put the three replicas' journal I/O and pack writes through one queue. The journ
 **Cause.** Admission cannot help once a disk becomes slower than the admitted calls need. And a backlog was uploaded at four to eight times the
 usual rate whatever that cost; the rule that slowed it had been removed with its test.
 
-**Fix.** While a quorum falls behind, writers omit the agent's audio. A drain slows to 1.25 times the calls' rate while it delays syncs or
+**Fix.** While a quorum falls behind and is at its call limit, writers omit the agent's audio. A drain slows to 1.25 times the calls' rate while it delays syncs or
 loads the event loop. The writer's limit on a strained group's growth is back too, with its test.
 
 | Limit | Code | Dropped | p90 ms | Worst window, ms | Refused |

@@ -6,8 +6,12 @@ utterance began at frame 0 and was still open.
 **Cause.** Replicas keep the frames after a call's replay start in memory, but a replay start of 0 also meant that none was declared. The new
 owner's read then went to the archive and was retried until the client gave up. A restarted replica keeps no archived frames at all.
 
-**Fix.** 0 is a replay start like any other. If no replica has the frames and the archive has not returned them for 3 s, the new owner gets
-them flagged as lost, as it does for a damaged pack. The log and the recording stay whole.
+**Fix.** 0 is a replay start like any other. A restarted or recovered replica reads the open turns' archived frames back, four calls at a time.
+
+**Undone.** A takeover first continued with a gap once the archive had returned nothing for 3 s. A second independent test, by a model, restarted
+all replicas and stalled S3 for 4.5 s: 15 of 24 calls lost acknowledged words, among them a refusal, although waiting would have lost nothing.
+
+**Open.** If all three replicas restart within one utterance and within the outage, the takeover still waits, and its client may give up.
 
 **Rejected.** Keeping open utterances on disk. The longest utterance of any call would keep every segment in use, and a copy in the
 checkpoints would write half of the audio twice.
@@ -17,4 +21,5 @@ every 300 ms, which allows uploads, and only the eviction that its seed chose de
 
 **Cost.** The start of a call stays in memory until its first utterance ends.
 
-**Tests.** `utterance_from_the_first_frame_needs_no_archive`, `takeover_in_an_archive_outage_has_a_gap_only_if_every_replica_has_restarted`.
+**Tests.** `utterance_from_the_first_frame_needs_no_archive`, `open_utterance_needs_no_archive_after_restarts`,
+`known_issue_open_utterance_needs_no_archive_after_three_restarts_in_the_outage`.

@@ -114,8 +114,7 @@ impl Recording {
         self.frames.extend(frames);
     }
 
-    /// Appends the frames of `range` as lost because of `error`.
-    pub fn push_gap(&mut self, range: Range<u32>, error: Error) {
+    fn push_gap(&mut self, range: Range<u32>, error: Error) {
         let previous = self
             .frames
             .last()

@@ -306,7 +306,7 @@ impl StoredLog {
     }
 
     /// Returns the first frame that stays in memory for a takeover.
-    fn find_resident_replay_start(&self) -> u32 {
+    pub fn find_resident_replay_start(&self) -> u32 {
         let is_recent = self.replay_start >= self.frames.end().saturating_sub(MAX_REPLAY_FRAMES);
         if is_recent && !self.is_close_committed() {
             self.replay_start

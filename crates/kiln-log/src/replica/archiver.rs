@@ -40,6 +40,8 @@ pub(super) enum ArchiveJob {
     /// A lookup before an upload, and when it was made.
     UploadCheck(CallId, Timestamp),
     Read(ConnectionId, Box<ReadReply>),
+    /// A read of a call's frames, from the given index, that no owner has requested yet.
+    Reload(CallId, u32),
     Sequence(ConnectionId, Box<SequenceRequest>),
 }
 
@@ -322,7 +324,7 @@ impl Archiver {
         self.next_request_id
     }
 
-    fn count_jobs(&self, predicate: impl Fn(&ArchiveJob) -> bool) -> usize {
+    pub fn count_jobs(&self, predicate: impl Fn(&ArchiveJob) -> bool) -> usize {
         self.jobs.values().filter(|job| predicate(job)).count()
     }
 }

@@ -75,9 +75,6 @@ impl Replica {
                 self.handle_tombstone_result(call_id, request_id, None, now)
             }
             (ArchiveJob::Read(connection, reply), Some(Response::Frames(frames))) => {
-                if let Some(call) = self.calls.get_mut(&reply.request.call_id) {
-                    call.archive_reads = None;
-                }
                 self.finish_read(connection, *reply, frames)
             }
             (ArchiveJob::Sequence(connection, request), Some(Response::Sequence(entries))) => {
@@ -86,6 +83,9 @@ impl Replica {
                     connection,
                     Body::SequenceReply(SequenceReply { request, entries }),
                 )
+            }
+            (ArchiveJob::Reload(call_id, first_frame), response) => {
+                self.finish_reload(call_id, first_frame, response)
             }
             // The sender's timeout repeats the request.
             (ArchiveJob::Read(..) | ArchiveJob::Sequence(..), _) => {}

@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::checkpoints::Checkpoints;
 use super::orphans::Activity;
+use super::reload::ReloadedFrames;
 use crate::extent::{AddressMap, Backing, Extents};
 use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
 use crate::incarnation::Origin;
@@ -45,8 +46,7 @@ pub(super) struct Call {
     pub idle_state: (u32, Timestamp),
     /// When the call was last seen to have no manifest, or to be still in use.
     pub unarchived_at: Option<Timestamp>,
-    /// The times of the first and the latest of consecutive reads that the archive has not answered.
-    pub archive_reads: Option<(Timestamp, Timestamp)>,
+    pub reloaded_frames: Option<Box<ReloadedFrames>>,
     pub activity: Activity,
     /// The encoded summary of the first `summarized_record_count` records.
     pub summary: Bytes,
@@ -66,7 +66,7 @@ impl Call {
             shared_since: now,
             idle_state: (0, now),
             unarchived_at: is_trusted.then_some(now),
-            archive_reads: None,
+            reloaded_frames: None,
             activity: Activity::new(None, now),
             summary: Bytes::new(),
             summarized_record_count: 0,

@@ -23,6 +23,7 @@ mod orphans;
 mod outbox;
 mod peers;
 mod read;
+mod reload;
 mod settings;
 mod writers;
 
@@ -100,6 +101,7 @@ pub struct Replica {
     catch_up: CatchUp,
     archiver: Archiver,
     loader: Loader,
+    reload_queue: Vec<CallId>,
     /// The status that the writers were last sent.
     announced_status: ReplicaStatus,
     deadlines: Deadlines,
@@ -162,6 +164,7 @@ impl Replica {
             catch_up: CatchUp::default(),
             archiver: Archiver::default(),
             loader: Loader::default(),
+            reload_queue: Vec::new(),
             announced_status: ReplicaStatus::default(),
             deadlines: Deadlines::default(),
             is_cpu_busy: false,
@@ -207,7 +210,7 @@ impl Replica {
         match body {
             Body::WriterHello(hello) => self.handle_writer_hello(connection, &hello, now),
             Body::Fence(fence) => self.handle_fence(connection, &fence, now)?,
-            Body::Read(read) => self.handle_read(connection, read, now),
+            Body::Read(read) => self.handle_read(connection, read),
             Body::SequenceRequest(request) => self.handle_sequence_request(connection, request),
             Body::Status(status) => self.handle_peer_status(connection, &status, now)?,
             Body::Fetch(fetch) => self.handle_fetch(connection, &fetch, now),
@@ -246,7 +249,7 @@ impl Replica {
                 Event::Read(id, results) => {
                     match self.loader.finish_load(id, results, &mut self.calls)? {
                         Some(WaitingRequest::Read(connection, read)) => {
-                            self.handle_read(connection, read, now)
+                            self.handle_read(connection, read)
                         }
                         Some(WaitingRequest::Fetch(connection, fetch)) => {
                             self.handle_fetch(connection, &fetch, now)
@@ -397,6 +400,7 @@ impl Replica {
         if now >= self.deadlines.summary {
             self.deadlines.summary = now + SUMMARY_INTERVAL;
             self.update_summaries();
+            self.queue_reloads();
         }
         self.report_orphans(now);
         self.archive_due_calls(now);

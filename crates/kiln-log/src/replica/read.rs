@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_archive::{CallSummary, Recording};
@@ -15,9 +14,6 @@ use super::backlog::{Selection, WaitingRequest};
 use crate::stored_log::StoredLog;
 use crate::wire::{Body, CallList, Fetch, FetchReply, ListedCall, Read, ReadReply};
 use crate::{CallLog, LogLength};
-
-/// A takeover then continues with a gap, well before its client gives up.
-const ARCHIVE_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Replica {
     /// Returns the entries of a call that this replica knows to be committed, or `None` if it does
@@ -81,7 +77,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_read(&mut self, connection: ConnectionId, request: Read, now: Timestamp) {
+    pub(super) fn handle_read(&mut self, connection: ConnectionId, request: Read) {
         let mut reply = ReadReply {
             request,
             ..Default::default()
@@ -123,15 +119,8 @@ impl Replica {
         if frames.is_empty() {
             return self.outbox.send_control(connection, Body::ReadReply(reply));
         }
-        let call = self.calls.get_mut(&request.call_id).expect("found above");
-        let first_read_at = (call.archive_reads)
-            .filter(|&(_, latest_at)| now < latest_at + ARCHIVE_READ_TIMEOUT)
-            .map_or(now, |(first_at, _)| first_at);
-        call.archive_reads = Some((first_read_at, now));
-        if request.allows_gap() && now >= first_read_at + ARCHIVE_READ_TIMEOUT {
-            let mut recording = Recording::default();
-            let cause = format!("no frames within {ARCHIVE_READ_TIMEOUT:?}");
-            recording.push_gap(frames, kiln_archive::Error::Unavailable(cause));
+        let call = self.calls.get(&request.call_id).expect("found above");
+        if let Some(recording) = call.copy_reloaded_frames(&frames) {
             return self.finish_read(connection, reply, recording);
         }
         let parts = call.log.parts.clone();

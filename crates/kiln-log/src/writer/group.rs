@@ -118,8 +118,13 @@ impl Link {
                 .len()
                 .saturating_sub(reply.fenced_runs.len()),
         };
-        self.health
-            .record_reply(now - batch.sent_at, gap_count, batch.run_ends.len(), now);
+        self.health.record_reply(
+            now - batch.sent_at,
+            gap_count,
+            batch.run_ends.len(),
+            self.status.is_busy && self.status.is_full(),
+            now,
+        );
         self.in_flight_bytes -= batch.byte_count;
         self.has_overflowed &= !self.in_flight.is_empty();
         Some(batch.run_ends)

@@ -71,12 +71,15 @@ impl Health {
         latency: Duration,
         gap_count: usize,
         run_count: usize,
+        is_overloaded: bool,
         now: Timestamp,
     ) {
         self.replied_at = now;
         self.strained.record_latency(latency, &STRAINED, now);
         self.slow.record_latency(latency, &SLOW, now);
-        self.saturated.record_latency(latency, &SATURATED, now);
+        // Omitting audio helps only if the calls' own load causes the delay.
+        let own_latency = latency * u32::from(is_overloaded);
+        self.saturated.record_latency(own_latency, &SATURATED, now);
         if gap_count > 1 + run_count / 8 {
             self.lagging_until = now + LAG_STATE_DURATION;
         }

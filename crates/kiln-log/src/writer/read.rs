@@ -17,15 +17,13 @@ pub(super) struct PendingRead {
     range: Option<FrameRange>,
     /// The replica to try next.
     slot: usize,
-    attempt_count: usize,
     pub retry_at: Timestamp,
 }
 
 impl Writer {
     /// Requests the frames from `first_frame` to the end of the log that was taken over. The result
     /// is a [`WriterEvent::FramesRead`], retried while the writer owns the call. A request replaces
-    /// an earlier one that has no result yet. Frames that neither a replica nor the archive can
-    /// return are flagged as lost.
+    /// an earlier one that has no result yet.
     pub fn read_frames(&mut self, handle: CallHandle, first_frame: u32, _now: Timestamp) {
         let Some(call @ Call { takeover: None, .. }) = self.calls.get_mut(handle.index()) else {
             return;
@@ -59,7 +57,6 @@ impl Writer {
         let read = PendingRead {
             range,
             slot,
-            attempt_count: 0,
             retry_at: Timestamp::MAX,
         };
         self.calls[key.handle.index()].read = Some(Box::new(read));
@@ -91,9 +88,7 @@ impl Writer {
                 call_id: tail.call_id,
                 term: tail.term,
                 range: read.range,
-                allows_gap: (read.attempt_count >= REPLICA_COUNT).then_some(true),
             };
-            read.attempt_count += 1;
             self.outbox.send_control(link, Body::Read(request));
         }
     }

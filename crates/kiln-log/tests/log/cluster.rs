@@ -92,13 +92,9 @@ pub struct Cluster {
     /// The shortest time between two packs, of any replicas.
     pub pack_interval: Duration,
     next_pack_at: Timestamp,
-    /// The steps of the last 5 s in which the archive was unavailable.
-    outage_steps: Vec<Timestamp>,
     /// The archive answers no request of this slot.
     pub hung_archive_slot: Option<usize>,
     pub max_delay_ms: u64,
-    /// A read may return lost frames after a second of archive outage.
-    pub allows_gaps_in_outages: bool,
     /// Writers declare a replay start at each multiple of this frame count.
     pub replay_start_interval: u32,
     /// If present, collects every delivered message.
@@ -129,11 +125,9 @@ impl Cluster {
             is_paused: [false; NODE_COUNT],
             sync_probabilities: [1.0; 3],
             pack_interval: Duration::ZERO,
-            outage_steps: Vec::new(),
             next_pack_at: Timestamp::ZERO,
             hung_archive_slot: None,
             max_delay_ms: 0,
-            allows_gaps_in_outages: false,
             replay_start_interval: 1,
             captured_messages: None,
             archive_operations: Vec::new(),
@@ -465,10 +459,6 @@ impl Cluster {
     }
 
     fn run_archive(&mut self) {
-        self.outage_steps
-            .retain(|&time| self.now < time + Duration::from_secs(5));
-        self.outage_steps
-            .extend(self.archive.is_unavailable.then_some(self.now));
         for (slot, request_id, operation) in std::mem::take(&mut self.archive_operations) {
             let next_operation = match operation {
                 operation if self.rng.random_bool(0.9) => operation,
@@ -622,12 +612,9 @@ impl Cluster {
                 let [frames, expected] = [&frames[..], &expected[..]]
                     .map(|bytes| parse_packed::<CallerFrame>(bytes).unwrap());
                 assert_eq!(frames.len(), expected.len());
-                let allows_gap =
-                    self.allows_gaps_in_outages && self.outage_steps.len() as u64 * STEP_MS >= 1000;
                 for ((frame, expected), index) in frames.iter().zip(expected).zip(first_frame..) {
                     match ownership.lost_frames.contains(&index) {
                         true => assert_eq!(frame.flags, CallerFrame::LOST),
-                        false if allows_gap && frame.flags == CallerFrame::LOST => {}
                         false => assert!(frame == expected, "frame {index} is wrong"),
                     }
                 }

@@ -57,9 +57,16 @@ fn last_disk_space_of_an_archive_outage_is_kept_for_the_entries() {
 
 /// Lets each disk write `bytes_per_s`, and returns the most entries that were pending.
 fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64) -> u32 {
+    // Fewer calls never reach a replica's call limit.
+    (0..64).for_each(|_| _ = cluster.open_call(WRITERS[1]));
+    cluster.run_for(200);
     cluster.sync_probabilities = [0.0; 3];
+    let mut sync_delay = Duration::ZERO;
     let (mut completions, mut max_pending_count) = ([cluster.now; 3], 0);
-    for _ in 0..120 * 50 {
+    for index in 0..120 * 50 {
+        if index % 12 == 0 {
+            record_load_samples(cluster, LoopSample::default(), sync_delay);
+        }
         let writer = cluster.writers.get_mut(&owner.0).unwrap();
         writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed()]);
         cluster.append_entry(owner, EntryKind::Frame).unwrap();
@@ -77,8 +84,8 @@ fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64
                 .entries
                 .usage()
                 .backlog_bytes;
-            completions[slot] =
-                cluster.now + Duration::from_millis(byte_count * 1000 / bytes_per_s);
+            sync_delay = Duration::from_millis(byte_count * 1000 / bytes_per_s);
+            completions[slot] = cluster.now + sync_delay;
         }
         cluster.run_for(16);
         max_pending_count = max_pending_count.max(cluster.count_pending_entries(owner));
@@ -88,8 +95,8 @@ fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64
 
 #[test]
 fn saturated_disks_keep_their_bandwidth_for_the_entries() {
-    // The call appends about 9 kB/s of entries, and as much agent audio.
-    for (bytes_per_s, is_saturated) in [(13_000, true), (30_000, false)] {
+    // The calls append about 12 kB/s of entries and keepalives, and 9 kB/s of agent audio.
+    for (bytes_per_s, is_saturated) in [(17_000, true), (40_000, false)] {
         let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
         let (owner, _) = cluster.start_call(0);
         let max_pending_count = stream_on_limited_disks(&mut cluster, owner, bytes_per_s);
@@ -177,6 +184,6 @@ fn known_issue_admitted_calls_continue_once_the_journals_are_full() {
 fn known_issue_admitted_calls_are_not_slowed_by_saturated_disks() {
     let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
     let (owner, _) = cluster.start_call(0);
-    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, 13_000);
+    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, 17_000);
     assert!(max_pending_count < 25, "acknowledgements are late");
 }

@@ -216,7 +216,6 @@ impl Scenario {
 fn run_seed(seed: u64, process_crash_probability: Option<f64>) -> usize {
     let mut cluster = Cluster::start(seed);
     cluster.max_delay_ms = [2, 20, 60][cluster.rng.random_range(0..3)];
-    cluster.allows_gaps_in_outages = true;
     cluster.replay_start_interval = if seed.is_multiple_of(2) { 70 } else { 1 };
     let fault_probability = [0.02, 0.06, 0.2][cluster.rng.random_range(0..3)];
     let mut scenario = Scenario {

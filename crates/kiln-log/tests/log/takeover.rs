@@ -263,34 +263,41 @@ fn utterance_from_the_first_frame_needs_no_archive() {
     );
 }
 
-#[test]
-fn takeover_in_an_archive_outage_has_a_gap_only_if_every_replica_has_restarted() {
-    for restart_count in 1..=3 {
-        let mut cluster = Cluster::start(9);
-        cluster.replay_start_interval = u32::MAX;
-        let (owner, call_id) = cluster.start_call(6000);
-        cluster.run_for(3000);
-        cluster.archive.is_unavailable = true;
-        cluster.stream_entries(&[owner], 1000);
-        for slot in 0..restart_count {
-            cluster.kill_node(slot, false);
-            cluster.start_node(slot);
-            cluster.wait_until_ready();
-        }
-        let claim = cluster.build_resume(call_id, 0, 1);
-        let owner = cluster.take_over(WRITERS[1], call_id, claim).unwrap();
-        if restart_count == 3 {
-            // A checkpoint has the last archived frame.
-            cluster.owners.get_mut(&owner).unwrap().lost_frames = 0..299;
-        }
-        let writer = cluster.writers.get_mut(&owner.0).unwrap();
-        writer.read_frames(owner.1, 0, cluster.now);
-        cluster.wait_until(4500, |cluster| {
-            cluster.owners[&owner].first_frame_read == Some(0)
-        });
-        cluster.archive.is_unavailable = false;
-        cluster.finish_call(owner);
+/// Restarts replicas during an utterance, and returns whether a new owner can read it in an outage.
+fn can_read_after_restarts(restart_count: usize, is_archive_down_at_restart: bool) -> bool {
+    let mut cluster = Cluster::start(9);
+    cluster.replay_start_interval = u32::MAX;
+    let (owner, call_id) = cluster.start_call(6000);
+    cluster.run_for(3000);
+    cluster.archive.is_unavailable = is_archive_down_at_restart;
+    for slot in 0..restart_count {
+        cluster.kill_node(slot, false);
+        cluster.start_node(slot);
+        cluster.wait_until_ready();
     }
+    cluster.stream_entries(&[owner], 3000);
+    cluster.archive.is_unavailable = true;
+    let claim = cluster.build_resume(call_id, 0, 1);
+    let owner = cluster.take_over(WRITERS[1], call_id, claim).unwrap();
+    let writer = cluster.writers.get_mut(&owner.0).unwrap();
+    writer.read_frames(owner.1, 7, cluster.now);
+    cluster.run_for(1000);
+    cluster.owners[&owner].first_frame_read == Some(7)
+}
+
+#[test]
+fn open_utterance_needs_no_archive_after_restarts() {
+    assert!(can_read_after_restarts(2, true));
+    assert!(can_read_after_restarts(3, false));
+}
+
+#[test]
+#[should_panic(expected = "the takeover waits for the archive")]
+fn known_issue_open_utterance_needs_no_archive_after_three_restarts_in_the_outage() {
+    assert!(
+        can_read_after_restarts(3, true),
+        "the takeover waits for the archive"
+    );
 }
 
 #[test]
