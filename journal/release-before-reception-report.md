@@ -7,13 +7,15 @@ amount, its RTCP report came after the hold or never, and "yes" paid.
 audio during the terms was accepted, although the same loss towards the caller hides a whole word. An action with `needs_hold`
 ignored a reported loss that was over 1 s before the answer.
 
-**Fix.** The gateway [flags a frame](reception-reports.md) for each report that accounts for its audio. If a call had one in the 25 s before
-the terms ended, the hold lasts until one covers them. After 8 s more the request is repeated. A hang-up before the report is a defect, which an
+**Fix.** The gateway [flags a frame](reception-reports.md) for each report that accounts for its audio. If a call had one in the 35 s before
+the terms ended, the hold lasts until one covers them. Once the last report is 35 s old, the request is repeated. A hang-up before the report is a defect, which an
 operator must review. Each utterance's record has the last report, for a new owner. On any line, a loss of 200 ms during the terms repeats them.
+
+**Failed attempt.** The hold first waited only 8 s longer. An independent test of that fix, by a model, showed that clean reports every 20 s could miss the wait in each repetition, up to a transfer.
 
 **Cost.** A release can wait for one RTCP interval. Fewer hang-ups in the hold qualify for `execute-batch`. Lossy lines hear more repeated offers.
 
-**Open, and not observable.** If the carrier sends no reception reports and loses only the agent's audio, every input of the call equals that of a
+**Open, and not observable.** If the carrier sends no reception reports, or under one in 35 s, and loses only the agent's audio, every input of the call equals that of a
 clean call (`lost_amount_changes_no_input_on_a_line_without_reports`). The same holds for a loss beyond the device that reports. The announcement states the amount
 again while the caller can still withdraw. Only making every caller repeat the amount would prove it: `known_issue_unreported_loss_of_the_amount_does_not_pay`.
 

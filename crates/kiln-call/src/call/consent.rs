@@ -308,7 +308,7 @@ impl Call {
                     end_frame: Some(frame),
                 } if !(is_agent_judged
                     && (self.is_confirmation_overdue(frame)
-                        || self.is_playout_report_overdue(consent, frame))) =>
+                        || self.is_playout_report_overdue(consent))) =>
                 {
                     self.wakeup
                         .wake_at_frame(frame.max(self.line.frame_count) + 1);

@@ -132,9 +132,9 @@ impl Call {
                 self.raise_epoch(EpochCause::NextReply, context.now, context);
                 self.repeat_request(ConsentStepKind::Request, context)
             }
-            Some(Verdict::Holding {
-                end_frame: Some(frame),
-            }) if consent.is_some_and(|consent| self.is_playout_report_overdue(consent, frame)) => {
+            Some(Verdict::Holding { end_frame: Some(_) })
+                if consent.is_some_and(|consent| self.is_playout_report_overdue(consent)) =>
+            {
                 self.repeat_request(ConsentStepKind::Request, context)
             }
             Some(Verdict::Holding {

@@ -26,6 +26,8 @@ pub(crate) struct Losses {
     pub late_playout_runs: Vec<Range<u32>>,
     /// The last frame with `PLAYOUT_REPORTED`.
     pub playout_report_frame: Option<u32>,
+    /// The last two reports were further apart than a hold can wait.
+    pub are_reports_rare: bool,
 }
 
 impl Losses {

@@ -74,6 +74,35 @@ fn release_follows_the_report_that_covers_the_terms() {
 }
 
 #[test]
+fn clean_line_is_paid_whatever_the_interval_of_its_reports() {
+    for interval_s in [5, 20, 30, 34, 38, 41, 60] {
+        for phase_s in (0..interval_s).step_by(3) {
+            let mut session = start_with_report();
+            session.before_frame = Box::new(move |host| {
+                REPORTED * u8::from(host.frames.len() % (interval_s * 50) == 0)
+            });
+            session.take_turn("wait");
+            session.send_silence(phase_s as u32 * 1_000);
+            approve_request(&mut session, false);
+            let start = session.get_time();
+            session.wait_until(|session| {
+                session.is_payout_released() || session.get_heard_text(start).ends_with("approve?")
+            });
+            if !session.is_payout_released() {
+                assert!(interval_s > 35, "{interval_s} s, {phase_s} s");
+                session.send_silence(400);
+                session.say_sentence("yes");
+            }
+            assert_eq!(
+                session.settle_call(),
+                [Succeeded],
+                "{interval_s} s, {phase_s} s"
+            );
+        }
+    }
+}
+
+#[test]
 fn report_within_a_second_of_the_terms_does_not_cover_them() {
     for (delay_ms, expected) in [(900, Parked), (1_100, Succeeded)] {
         let mut session = start_call();
@@ -113,14 +142,12 @@ fn hang_up_before_the_report_needs_a_review() {
 }
 
 #[test]
-fn carrier_that_has_stopped_reporting_pays_after_further_offers() {
+fn carrier_that_has_stopped_reporting_pays_after_a_further_offer() {
     let mut session = start_with_report();
     approve_request(&mut session, true);
-    for _ in 0..2 {
-        session.wait_for_words(REQUEST);
-        session.send_silence(400);
-        session.say_sentence("yes");
-    }
+    session.wait_for_words(REQUEST);
+    session.send_silence(400);
+    session.say_sentence("yes");
     assert_eq!(session.settle_call(), [Succeeded]);
 }
 
@@ -138,7 +165,7 @@ fn hold_after_the_agents_own_question_needs_a_report_without_loss() {
         session.say_sentence("yes");
         session.send_silence(2_000);
         session.send_frame(Silence, hold_flags, 0);
-        session.send_silence(6_000);
+        session.send_silence(25_000);
         assert_eq!(session.settle_call(), expected);
     }
 }
