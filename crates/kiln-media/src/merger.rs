@@ -82,6 +82,8 @@ pub struct Merger {
     is_on_hold: bool,
     /// The next logged frame must reveal a loss.
     has_unlogged_loss: bool,
+    /// The log has a loss after its last audio.
+    is_in_loss: bool,
     appended_at: Timestamp,
     deadline: Timestamp,
     inputs: SmallVec<[Input; 1]>,
@@ -97,8 +99,10 @@ pub struct Merger {
     /// The highest rank whose audio is in the log. The audio of lower ranks is older.
     logged_rank: u32,
     gaps: Vec<Gap>,
-    /// The audio on both sides of each gap, with the log indexes next to it. Unlike `anchors`, all are restored.
+    /// The audio on both sides of each gap and after each `LossEnded`, with the log indexes next to it. Unlike `anchors`, all are restored.
     gap_anchors: Vec<Anchor>,
+    /// The `frame_index` of each restored `LossEnded`.
+    loss_ends: Vec<u32>,
     /// Each increase of `logged_rank`, and the log index of the last gap before it.
     rank_gaps: Vec<(u32, u32)>,
     /// The frames before this index were logged by an earlier controller, and have no anchors.
@@ -123,6 +127,7 @@ impl Merger {
             is_closed: false,
             is_on_hold: false,
             has_unlogged_loss: false,
+            is_in_loss: false,
             appended_at: now,
             deadline: Timestamp::MAX,
             inputs: smallvec![input],
@@ -135,6 +140,7 @@ impl Merger {
             logged_rank: 0,
             gaps: Vec::new(),
             gap_anchors: Vec::new(),
+            loss_ends: Vec::new(),
             rank_gaps: Vec::new(),
             first_restored_index: 0,
             waits_start_at: Timestamp::ZERO,
@@ -302,7 +308,10 @@ impl Merger {
             let input = &mut self.inputs[index];
             let skipped_count = frame_count.saturating_sub(input.next_sequence);
             input.skip_frames(skipped_count);
-            let first_anchor = self.anchors.front().map_or(0, |anchor| anchor.index);
+            let first_anchor = self
+                .anchors
+                .front()
+                .map_or(self.first_restored_index, |anchor| anchor.index);
             if let Some(offset) = input.logged_offset
                 && let Ok(position) = u32::try_from(i64::from(input.next_sequence) + offset)
             {
@@ -872,7 +881,11 @@ impl Merger {
                 keypad: frame.keypad,
                 is_redundant,
             });
+            self.is_in_loss |= frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
             if let Some(anchor) = anchor {
+                if std::mem::take(&mut self.is_in_loss) {
+                    self.log_loss_end(anchor, effects);
+                }
                 (self.content_at, self.content_end) = (now, log_index + 1);
                 self.anchors.push_back(anchor);
             }

@@ -1,12 +1,12 @@
 //! Positions the frames that the log has passed, and moves them to records.
 
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::record::LateFrames;
 use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{LateFrames, LossEnded};
 use zerocopy::IntoBytes;
 
 use super::input::{Alignment, Input};
-use super::{Merger, OVERLAP_FRAME_COUNT};
+use super::{Anchor, Merger, OVERLAP_FRAME_COUNT};
 use crate::Effect;
 
 /// The flags that say nothing about the caller's audio.
@@ -14,7 +14,23 @@ const PLAYOUT_FLAGS: u8 =
     CallerFrame::PLAYOUT_LOSS | CallerFrame::PLAYOUT_LATE | CallerFrame::PLAYOUT_REPORTED;
 
 impl Merger {
-    /// Returns the position of a copy after the loss that its pending frames start with. A gateway
+    /// Logs `anchor`, which follows a loss, so that the next controller can position the lost audio.
+    pub(super) fn log_loss_end(&mut self, anchor: Anchor, effects: &mut Vec<Effect>) {
+        let may_deliver_loss = |input: &Input| {
+            input.is_aligned()
+                && input.position < anchor.index
+                && anchor.matches_frame(input, Some(anchor.digest))
+        };
+        if self.inputs.iter().any(may_deliver_loss) {
+            let ended = LossEnded {
+                frame_index: anchor.index,
+                audio_digest: anchor.digest,
+            };
+            self.append_record(Kind::LossEnded(ended), effects);
+        }
+    }
+
+    /// Returns the position of `input` after the loss that its pending frames start with. A gateway
     /// limits the placeholders of one loss, so the loss also covers the logged audio after them.
     fn find_loss_end(&self, input: &Input) -> u32 {
         let lost_count = (input.pending.iter())
@@ -66,7 +82,7 @@ impl Merger {
             .partition_point(|pending| pending.arrived_at <= self.content_at)
             .min(input.pending.len() - 1);
         input.position = self.mark.frame_count;
-        self.log_late_run(index, passed_count, effects);
+        self.log_late_run(index, passed_count, None, effects);
     }
 
     /// Resolves pending frames that the log has passed.
@@ -76,7 +92,7 @@ impl Merger {
             let gap_index =
                 self.find_next_gap(input.estimate_position().max(input.min_late_position));
             self.inputs[index].position = gap_index.unwrap_or(self.mark.frame_count);
-        } else if input.is_redundant && self.is_closed {
+        } else if self.is_superseded(input) {
             self.inputs[index].position = self.find_loss_end(input);
         }
         self.log_late_frames(index, self.inputs[index].pending.len(), effects);
@@ -101,11 +117,14 @@ impl Merger {
         while let Some((run_length, gap_index)) =
             self.find_gap_end(&self.inputs[index], frame_count)
         {
-            self.log_late_run(index, run_length, effects);
+            let loss_end = Some(gap_index).filter(|index| self.loss_ends.contains(index));
+            let input = &mut self.inputs[index];
+            input.position = loss_end.unwrap_or(input.position);
+            self.log_late_run(index, run_length, loss_end, effects);
             self.inputs[index].position = gap_index + 1;
             frame_count -= run_length;
         }
-        self.log_late_run(index, frame_count, effects);
+        self.log_late_run(index, frame_count, None, effects);
     }
 
     /// Searches the first `frame_count` pending frames of `input` for the audio next to a gap that
@@ -125,9 +144,15 @@ impl Merger {
             })
     }
 
-    /// Moves the first `frame_count` pending frames to one record.
-    fn log_late_run(&mut self, index: usize, frame_count: usize, effects: &mut Vec<Effect>) {
-        let next_gap_index = self.find_next_gap(self.inputs[index].position);
+    /// Moves the first `frame_count` pending frames to one record, at `gap_index` if they end there.
+    fn log_late_run(
+        &mut self,
+        index: usize,
+        frame_count: usize,
+        gap_index: Option<u32>,
+        effects: &mut Vec<Effect>,
+    ) {
+        let next_gap_index = gap_index.or(self.find_next_gap(self.inputs[index].position));
         let input = &mut self.inputs[index];
         // The log may have these frames of a copy in another encoding, or before its anchors.
         let is_unrelated = input.is_redundant

@@ -96,6 +96,15 @@ impl Merger {
                 self.inputs[index].position = self.mark.frame_count;
                 self.raise_logged_rank(index);
             }
+            Kind::LossEnded(ended) => {
+                self.loss_ends.push(ended.frame_index);
+                self.gap_anchors.push(super::Anchor {
+                    digest: ended.audio_digest,
+                    index: ended.frame_index,
+                    keypad: 0,
+                    is_redundant: self.is_feed_redundant(),
+                });
+            }
             Kind::LegStarted(started) => {
                 (self.feed, self.preferred) = (started.leg, started.leg);
                 if !started.is_continuous() {

@@ -860,3 +860,29 @@ fn successor_repeats_no_audio_of_a_transcoded_copy() {
     assert_eq!(*position as usize, before_gap.len() - 1);
     assert_eq!(late.len() + after_gap.len(), 150);
 }
+
+#[test]
+fn copys_audio_of_a_loss_is_positioned_there_after_a_takeover() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a");
+    let rest = "x".repeat(30);
+    harness.deliver(0, &format!("__d{rest}"));
+    harness.restore_merger();
+    harness.deliver(0, "y");
+    harness.deliver(COPY, &format!("bcd{rest}y"));
+    assert_eq!(harness.late[0], (3, "bc".to_owned()));
+}
+
+#[test]
+fn former_owners_audio_after_a_loss_follows_what_the_copy_logged_in_it() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "abc");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "f");
+    harness.wait(300);
+    harness.wait(300);
+    harness.deliver(0, "___e");
+    harness.assert_log("a/bc|f", &[(3, "e")]);
+}
