@@ -161,10 +161,11 @@ impl ActionDetail {
             .as_ref()
             .is_some_and(|evidence| evidence.verdict == EvidenceVerdict::Refused);
         let obstacle = check_append(entries, &self.release).err();
-        // Without a logged length, only a later call's refusal is known to follow the approval.
+        // An earlier call's refusal may have been stored late, so it leaves the action to an operator.
         let is_later_refusal = |entry: &Entry| {
             entry.kind() == EntryKind::Refusal
-                && (self.release.known_length > 0 || entry.call_id > self.call_id)
+                && (entry.call_id > self.call_id
+                    || entry.call_id == self.call_id && self.release.known_length > 0)
         };
         let is_applied = |release| {
             (entries.iter())

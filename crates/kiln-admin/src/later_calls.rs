@@ -102,11 +102,7 @@ impl Admin {
             let mut requests = list_actions(log.call_id, &records.unwrap_or_default()).into_iter();
             let request =
                 requests.rfind(|other| other.release.business_key == action.release.business_key);
-            let verdict = request.and_then(|other| Some(other.evidence?.verdict));
-            if !matches!(
-                verdict,
-                Some(EvidenceVerdict::Ended | EvidenceVerdict::Approved)
-            ) {
+            if !request.as_ref().is_some_and(is_approved) {
                 call_ids.insert(log.call_id);
             }
         }
@@ -130,8 +126,8 @@ impl Admin {
         Ok(call_ids)
     }
 
-    /// Returns whether an archived call never had one of the action's labels, such as its claim, but
-    /// another value for it, and has no refusal or transfer, which might have been meant for `action`.
+    /// Returns whether an archived call approved an action of another subject, such as another claim,
+    /// and has no refusal or transfer, which might have been meant for `action`.
     fn concerns_only_another_subject(
         &self,
         call_id: CallId,
@@ -146,14 +142,16 @@ impl Admin {
                 && !list_terms(&summary, false)
                     .any(|term| term == Term::Label(key, LabelValue(value)))
         });
-        let may_object =
-            (decode_records(&manifest.records)?.iter()).any(|record| match &record.kind {
-                Some(Kind::StepCommitted(step)) => !step.plan.withdrawn_keys.is_empty(),
-                Some(Kind::ActionFinished(result)) => result.status() == ActionStatus::Refused,
-                Some(Kind::LineClosed(closed)) => closed.reason() == CloseReason::Transferred,
-                _ => false,
-            });
-        Ok(has_other_subject && !may_object)
+        let records = decode_records(&manifest.records)?;
+        let may_object = records.iter().any(|record| match &record.kind {
+            Some(Kind::StepCommitted(step)) => !step.plan.withdrawn_keys.is_empty(),
+            Some(Kind::ActionFinished(result)) => result.status() == ActionStatus::Refused,
+            Some(Kind::LineClosed(closed)) => closed.reason() == CloseReason::Transferred,
+            _ => false,
+        });
+        Ok(has_other_subject
+            && !may_object
+            && list_actions(call_id, &records).iter().any(is_approved))
     }
 
     /// Returns the other calls that have all `terms` and may have ended after the action's request.
@@ -348,6 +346,14 @@ impl Admin {
         }
         Ok(None)
     }
+}
+
+fn is_approved(action: &ActionDetail) -> bool {
+    let verdict = action.evidence.as_ref().map(|evidence| evidence.verdict);
+    matches!(
+        verdict,
+        Some(EvidenceVerdict::Ended | EvidenceVerdict::Approved)
+    )
 }
 
 /// Returns the ids of the calls that may have ended after `call_id` began.

@@ -218,8 +218,11 @@ fn call_on_the_policy_is_found_and_reviewed_whatever_its_last_labels() {
         ])
         .set_labels(&[("policy", "p-1")])
         .set_labels(&[("policy", "P2"), ("claim", "C3"), ("card", "none")]);
-    other.finish_call(&fixture, ActionStatus::Refused);
-    (ConsentCall::new(3, 20, 900).set_policy("P1")).finish_call(&fixture, ActionStatus::Succeeded);
+    other.finish_call(&fixture, ActionStatus::Withdrawn);
+    (ConsentCall::new(3, 20, 900)
+        .set_policy("P1")
+        .say_turns(&["yes"]))
+    .finish_call(&fixture, ActionStatus::Succeeded);
     assert_not_executed(&admin, &id, &format!("calls {};", other.id));
     let search_label = |key: &str, value: &str| {
         let labels = vec![(key.to_owned(), value.to_owned())];
@@ -233,6 +236,15 @@ fn call_on_the_policy_is_found_and_reviewed_whatever_its_last_labels() {
     };
     assert_eq!(search_label("claim", "C2"), [other.id]);
     assert_eq!(search_label("card", "4111111111111111"), []);
+}
+
+#[test]
+fn late_refusal_of_an_earlier_call_leaves_the_action_to_an_operator() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (call, id) = park_approval(&fixture, 1);
+    ConsentCall::new(1, 70, 900).append_entries(&fixture, &[EntryKind::Refusal]);
+    assert_eq!(read_action(&admin, &call).state, ActionState::Parked);
+    assert_not_executed(&admin, &id, "refused");
 }
 
 #[test]

@@ -119,10 +119,18 @@ fn check_released_data(version: &str) -> ClusterDirectory {
     let parked = directory.read_json("actions list");
     let parked = parked["actions"].as_array().unwrap();
     assert_eq!(parked.len(), 2);
+    // All four callers gave one policy number.
+    let reviews = String::from_iter(
+        (directory.read_json("calls list")["calls"]
+            .as_array()
+            .unwrap()
+            .iter())
+        .map(|call| format!(" --reviewed-call={}", call["id"].as_str().unwrap())),
+    );
     for action in parked {
         let id = action["id"].as_str().unwrap();
         directory.read_output(&format!(
-            "actions resolve {id} --execute --note=confirmed --operator=test --verified-unapplied --reviewed-audio"
+            "actions resolve {id} --execute --note=confirmed --operator=test --verified-unapplied --reviewed-audio{reviews}"
         ));
     }
     let ledger = std::fs::read_to_string(
