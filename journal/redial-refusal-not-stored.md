@@ -9,6 +9,7 @@ the payout if she said it before the loss or from another phone. With the policy
 
 **Fix.** The policy lookup lists `unpaid_claims`, and a refusal cancels each. A handover waits for the policy. Unexplained words
 on such a call get a question about the earlier claim. The listed claims are kept apart from the call's own, since `distinct_from` would otherwise open a duplicate.
+A delayed cancellation that turns out to be too late gets a note.
 
 Opening a claim in order to find it was rejected: it creates one if there is none. A second lookup after the refusal was rejected: a hang-up could precede its result.
 

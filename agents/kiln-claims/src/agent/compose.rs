@@ -44,6 +44,7 @@ impl Step<'_> {
             self.state.dictations = Default::default();
         }
         if self.state.needs_read_back()
+            && !is_cancelling
             && matches!(self.closing, Closing::NextQuestion | Closing::RepeatRequest)
         {
             self.add_notice(Notice::PolicyVerified);
@@ -145,6 +146,12 @@ impl Step<'_> {
                 Open,
             ),
             (Closing::Pause, ..) => ("", Open),
+            _ if state.is_transfer_due
+                || state.is_hang_up_due
+                || (state.needs_read_back() && state.has_payout_state(Payout::Cancelling)) =>
+            {
+                (ACKNOWLEDGEMENT, Open)
+            }
             (_, Phase::AwaitingPolicy, _) if has_partial_number => {
                 let digits = spell_digits(&state.partial_digits);
                 let hint = if self.closing == Closing::RepeatRequest {

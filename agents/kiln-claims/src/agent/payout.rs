@@ -263,6 +263,8 @@ impl Step<'_> {
             claim.payment = serde_json::from_str::<Payment>(&result.body).ok();
         }
         let is_paid = claim.payment.is_some();
+        let is_refusal_overtaken =
+            status == ActionStatus::Duplicate && *payout == Payout::CancellationUnconfirmed;
         *payout = match (status, *payout) {
             _ if is_paid => Payout::Idle,
             (ActionStatus::Refused, _) => Payout::Idle,
@@ -292,6 +294,13 @@ impl Step<'_> {
                 &mut self.preface,
                 format!("That is for your report: {}.", claim.description),
             );
+        }
+        if is_refusal_overtaken {
+            let text = format!(
+                "[the payout of claim {claim_id} had already been sent when its cancellation was stored]"
+            );
+            self.actions
+                .extend(self.build_notes(NoteKind::Request, &text));
         }
         self.is_refusal_stored |= is_current && status == ActionStatus::Refused;
         let is_offer_due = matches!(status, ActionStatus::Refused | ActionStatus::Duplicate)

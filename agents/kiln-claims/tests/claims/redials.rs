@@ -1,6 +1,6 @@
 //! Refusals of a payout that an earlier call left to an operator.
 
-use kiln_agent::Ending;
+use kiln_agent::{ActionStatus, Ending, Trigger};
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
@@ -57,6 +57,15 @@ fn refusal_during_the_policy_lookup_is_stored_before_the_transfer() {
         (call.plan.ending(), call.count_facts("claim")),
         (Ending::Transfer, 1)
     );
+    assert!(
+        call.replies
+            .iter()
+            .rev()
+            .take(2)
+            .all(|reply| !reply.contains('?')),
+        "{:?}",
+        call.replies
+    );
     assert!(call.cancelled_keys == [claim_id] && call.join_notes().contains("cancel the payment"));
 }
 
@@ -86,4 +95,16 @@ fn cancelled_claim_is_not_opened_twice_if_the_transfer_fails() {
     call.say_turn(LOSS);
     let call = call.play_turns(&["yes"]);
     assert_eq!(call.plan.labels["claim"], claim_id);
+}
+
+#[test]
+fn delayed_refusal_that_a_release_overtakes_is_noted() {
+    let mut call = Conversation::new().open_claim().hear_offer();
+    let script = kiln_consent::Script::new(call.plan.consent.as_ref().unwrap()).unwrap();
+    call.queue_result(ActionStatus::Delayed, String::new());
+    call.input.results[0].spoken_text =
+        Some(script.render(kiln_consent::Template::CancellationUnconfirmed));
+    call.run_step(Trigger::ActionResult, "no thank you");
+    call.report_status(ActionStatus::Duplicate);
+    assert!(call.join_notes().contains("had already been sent"));
 }
