@@ -216,6 +216,8 @@ fn refusal_that_is_older_than_the_request_does_not_void_an_approval_in_an_outage
         redial.say_sentence("yes");
         redial.wait_for_words("Anything else?");
         redial.host.archive.is_unavailable = false;
+        // A late release first waits for the refusals of other calls.
+        redial.hang_up(10_000);
         assert_eq!(redial.close_call(CloseReason::CallerHungUp), expected);
     }
 }

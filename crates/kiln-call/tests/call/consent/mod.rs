@@ -143,7 +143,7 @@ impl Session {
     fn close_call(&mut self, reason: CloseReason) -> Vec<ActionStatus> {
         let host = &mut self.host;
         host.call.handle_close(reason, &mut host.context);
-        host.run_until(host.context.now + Duration::from_secs(22));
+        host.run_until(host.context.now + Duration::from_secs(12));
         assert!(host.close_reason.is_some(), "the call did not close");
         let statuses: Vec<_> = (self.iter_records())
             .filter_map(|kind| match kind {
