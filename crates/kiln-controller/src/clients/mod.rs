@@ -107,7 +107,11 @@ impl Clients {
         if let Some(report) = uplink.report {
             (client.report, self.has_new_report) = (Some(report), true);
 
-            if let Some(hears_carrier) = report.gateway.and_then(|gateway| gateway.hears_carrier) {
+            // A gateway that was cut off also misses the audio of the calls that have moved away.
+            if let Some(hears_carrier) = report.gateway.and_then(|gateway| gateway.hears_carrier)
+                && (hears_carrier
+                    || Duration::from_micros(uplink.downlink_age_us()) < CLIENT_TIMEOUT)
+            {
                 self.monitor.record_result(index, !hears_carrier);
             }
         }

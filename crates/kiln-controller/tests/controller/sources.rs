@@ -416,3 +416,35 @@ fn carrier_is_asked_to_redirect_at_once_only_if_the_failed_owner_keeps_its_strea
         }
     }
 }
+
+#[test]
+fn gateway_keeps_a_new_stream_after_a_partition_in_which_its_calls_moved_away() {
+    let mut harness = Harness::start();
+    harness.run_for(2000);
+    for (is_cut_off, hears_carrier, duration_ms) in [
+        (true, None, 700),
+        // The gateway does not know that its calls have moved, so it misses their audio.
+        (true, Some(false), 1800),
+        (false, None, 500),
+    ] {
+        let gateway = &mut harness.gateways[1];
+        (gateway.is_sending_blocked, gateway.is_receiving_blocked) = (is_cut_off, is_cut_off);
+        gateway.client.set_gateway_report(GatewayReport {
+            hears_carrier,
+            ..Default::default()
+        });
+        harness.run_for(duration_ms);
+    }
+    harness.attach_source(1, SourceKind::Stream);
+    harness.move_media(1);
+    let (index, elapsed) = harness.wait_for_new_owner();
+    assert!(
+        index == 1 && elapsed <= Duration::from_millis(200),
+        "{elapsed:?}"
+    );
+    harness.run_for(3000);
+    assert_eq!(
+        harness.get_counters(["owner_changes", "adoption_requests"]),
+        [1, 0]
+    );
+}
