@@ -5,7 +5,10 @@
 **Cause.** The platform stated the outcome of consent itself, but passed on the model's other sentences unchecked.
 
 **Fix.** A filter withholds a clause from its auxiliary verb to its end. If the clause says that something is paid or done, the matching tool must have succeeded, or a result must report it. A denial needs the
-opposite. Otherwise the rest of the reply is replaced.
+opposite. Otherwise the rest of the clause is replaced.
+
+**Failed attempt.** The first filter took any listed verb for an outcome, and dropped the rest of the reply. An independent test of it, by a model, lost "call 999" after "You have done the right thing". The verb now needs
+a fitting subject in a statement, and only its clause is replaced.
 
 Asking a second completion to judge the first was rejected: it doubles the latency, and trusts the same model.
 

@@ -285,7 +285,10 @@ impl StreamingAgent for LanguageModelAgent {
                 .apology
                 .as_deref()
                 .unwrap_or("Sorry, I could not do that. How else can I help?")
-        } else if filter.has_corrected && !state.is_ending {
+        } else if filter.has_corrected
+            && !state.is_ending
+            && !speech.get_text().trim_end().ends_with('?')
+        {
             follow_up
         } else {
             ""

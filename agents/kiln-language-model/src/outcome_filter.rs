@@ -18,6 +18,14 @@ const CONDITIONS: &str = "if once when until unless after before whether";
 const MODALS: &str = "will ill itll can cannot cant could couldnt would should shall may might must be get like want";
 /// An outcome may follow these, so the text is withheld from them to the end of the clause.
 const AUXILIARIES: &str = "has have had is are was were been went gone did its thats ive weve hasnt havent isnt wasnt didnt arent werent";
+/// These may stand between an auxiliary and its outcome.
+const MODIFIERS: &str = "not never now just already also yet all fully successfully on their the";
+/// The subjects, other than payment nouns and the words of tools' names, whose outcomes are the agent's to state.
+const SUBJECTS: &str =
+    "i we ive weve it its that thats this everything claim offer request booking appointment order";
+const QUESTION_STARTS: &str =
+    "how what when where which who why has have had is are was were did do does";
+const CONJUNCTIONS: &str = "and but so because";
 const CORRECTION: &str = "Sorry, I cannot confirm that.";
 
 fn is_listed(list: &str, word: &str) -> bool {
@@ -66,7 +74,7 @@ pub(crate) struct OutcomeFilter {
     /// The bytes of `clause` that are spoken.
     spoken_length: usize,
     is_conditional: bool,
-    /// A statement was withheld, and so is all later text.
+    /// A statement was withheld.
     pub has_corrected: bool,
 }
 
@@ -110,16 +118,20 @@ impl OutcomeFilter {
         output
     }
 
-    fn add_word(&mut self, ends_clause: bool, output: &mut String) {
+    fn add_word(&mut self, has_punctuation: bool, output: &mut String) {
         self.clause += &std::mem::take(&mut self.partial_word);
-        if self.has_corrected {
-            return;
-        }
         let words = split_words(&self.clause);
+        let ends_clause = has_punctuation
+            || words
+                .last()
+                .is_some_and(|word| is_listed(CONJUNCTIONS, word));
+        let is_question = self.clause.contains('?')
+            || words
+                .first()
+                .is_some_and(|word| is_listed(QUESTION_STARTS, word));
         let has_word = |list| words.iter().any(|word| is_listed(list, word));
         self.is_conditional |= has_word(CONDITIONS);
-        let is_unsupported =
-            !self.is_conditional && !self.clause.contains('?') && self.is_unsupported(&words);
+        let is_unsupported = !self.is_conditional && !is_question && self.is_unsupported(&words);
         if ends_clause && is_unsupported {
             self.has_corrected = true;
             output.extend([CORRECTION, " "]);
@@ -128,31 +140,53 @@ impl OutcomeFilter {
             self.spoken_length = self.clause.len();
         }
         if ends_clause {
-            self.is_conditional &= self.clause.trim_end().ends_with(',');
+            self.is_conditional &= !has_punctuation || self.clause.trim_end().ends_with(',');
             (self.clause, self.spoken_length) = (String::new(), 0);
         }
     }
 
+    /// Returns whether `words` end with the subject of an outcome and any auxiliaries.
+    fn precedes_outcome(&self, words: &[&str]) -> bool {
+        let is_subject = |word: &str| {
+            is_listed(SUBJECTS, word)
+                || is_listed(PAYMENT_NOUNS, word)
+                || self
+                    .tools
+                    .iter()
+                    .any(|tool| tool.name.split('_').any(|part| part == word))
+        };
+        let Some(index) = words.iter().rposition(|word| {
+            is_subject(word) || !(is_listed(AUXILIARIES, word) || is_listed(MODIFIERS, word))
+        }) else {
+            return false;
+        };
+        let (subject, auxiliaries) = words.split_at(index + 1);
+        is_subject(words[index])
+            // "You have paid" is the caller's own act.
+            || (is_listed("you youve", words[index]) && auxiliaries.contains(&"been"))
+            || (subject.iter().any(|word| is_listed(PAYMENT_NOUNS, word)) && auxiliaries.iter().any(|word| is_listed(AUXILIARIES, word)))
+    }
+
     /// Returns whether the clause `words` states an outcome against the results, or without one.
     fn is_unsupported(&self, words: &[String]) -> bool {
-        // "You paid" is the caller's own act.
-        let stated_words: Vec<_> = (words.iter().enumerate())
-            .take_while(|(_, word)| !is_listed(MODALS, word))
-            .filter(|(index, _)| *index == 0 || words[index - 1] != "you")
-            .map(|(_, word)| word.as_str())
+        let stated_words: Vec<_> = (words.iter().map(String::as_str))
+            .take_while(|word| !is_listed(MODALS, word))
             .collect();
-        let find_word = |list| {
-            stated_words
-                .iter()
-                .copied()
-                .find(|word| is_listed(list, word))
+        let has_word = |list| stated_words.iter().any(|word| is_listed(list, word));
+        let find_predicate = |list| {
+            (0..stated_words.len())
+                .find(|index| {
+                    is_listed(list, stated_words[*index])
+                        && self.precedes_outcome(&stated_words[..*index])
+                })
+                .map(|index| stated_words[index])
         };
-        let is_negative = find_word(NEGATIONS).is_some() != find_word(FAILURE_WORDS).is_some();
-        let verb = find_word(COMPLETION_VERBS);
-        let payment_word = find_word(PAYMENT_VERBS).or(find_word(PAYMENT_NOUNS).and(
-            verb.or(find_word(DELIVERY_WORDS))
-                .or(find_word(FAILURE_WORDS)),
-        ));
+        let is_negative = has_word(NEGATIONS) != has_word(FAILURE_WORDS);
+        let verb = find_predicate(COMPLETION_VERBS);
+        let payment_word = find_predicate(PAYMENT_VERBS).or(verb
+            .or(find_predicate(DELIVERY_WORDS))
+            .or(find_predicate(FAILURE_WORDS))
+            .filter(|_| has_word(PAYMENT_NOUNS)));
         let Some(word) = payment_word.or(verb) else {
             return false;
         };

@@ -249,12 +249,33 @@ async fn outcome_that_no_result_supports_is_not_spoken() {
     }
     for text in [
         "Has it been paid?",
+        "Has your claim been paid, or not yet?",
+        "You have done the right thing. Call 999.",
+        "Well done for getting out.",
+        "How much damage was done, and is anyone hurt?",
+        "I need the number registered on your policy.",
+        "Claims are usually paid within five days.",
+        "I am sorry that the window was opened.",
+        "The payment goes through your bank.",
         "Once you approve, it is paid within a day.",
         "It can be paid today.",
         "You paid the plumber, I see.",
         "I am sorry that the water went through the floor.",
     ] {
         assert_eq!(filter_text(&empty, text).await, text);
+    }
+}
+
+#[tokio::test]
+async fn text_after_an_unsupported_outcome_is_spoken() {
+    for text in [
+        "It's paid. Call 999. Are you safe?",
+        "It's paid but Call 999. Are you safe?",
+    ] {
+        assert_eq!(
+            filter_text(&json!({}), text).await,
+            "Sorry, I cannot confirm that. Call 999. Are you safe?"
+        );
     }
 }
 
