@@ -42,7 +42,7 @@ instead of 750, and a new test fails a gateway just after its spares start.
 | A run of the independent check continues until each transport has a payout | The planned period has all its faults, every check covers the whole run, and the extension counts only toward that payout |
 | `late_caller_process` | It needs the whole hold to have elapsed on the caller's clock. `object_after_suppressed_silence` is caught |
 | A Twilio stream may close in an outage | The outage must last the promised 10 s, not 8 s. `close_stream_in_short_outage` is caught |
-| A parked payout need not be listed | The ledger must show its payment, or the caller must have refused it. It no longer applies to other actions |
+| A parked payout need not be listed | The ledger must show its payment, or the caller must have refused it, in a later call or in the words that the hang-up cut off. It no longer applies to other actions |
 | `parked_at_run_end` and `unfinished` are not approvals | Both use only the caller's record, and a call that Kiln ends is dropped, which now fails the run |
 | Twilio's idle time is asserted as 140 of 150 ms | It was 150 of 200 ms |
 | Two deleted tests of a superseded adopter | `superseded_adopter_cannot_keep_the_audio_whenever_its_reinvite_arrives` has their assertions, for both orders |

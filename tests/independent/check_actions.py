@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import dialogue_pb2
 from actions import Action, list_actions, list_applied, select_applied
-from check_consent import is_payout_expected, is_refused_in_later_call
+from check_consent import WITHDRAWAL_INTENTS, is_payout_expected, is_refused_in_later_call
 from history import History
 
 
@@ -54,9 +54,11 @@ def check_actions_finished(history: History) -> Iterator[str]:
             case [dialogue_pb2.ACTION_STATUS_PARKED]:
                 is_expected = action.tool != "pay_offer" or is_payout_expected(action, history)
                 is_resolved = action.key in executed_keys or not is_expected
-                # A payout that a later call has paid or refused no longer waits for an operator.
+                # A payout that was later paid or refused no longer waits for an operator.
                 is_settled = action.tool == "pay_offer" and (
-                    action.key in applied_keys or is_refused_in_later_call(action, history)
+                    action.key in applied_keys
+                    or is_refused_in_later_call(action, history)
+                    or is_refused_at_hang_up(action, history)
                 )
                 is_listed = action.action_id in parked_ids or (is_settled and not action.release)
                 is_consistent = is_listed and is_resolved
@@ -69,6 +71,17 @@ def check_actions_finished(history: History) -> Iterator[str]:
         if not is_consistent:
             names = [dialogue_pb2.ActionStatus.Name(status) for status in action.statuses]
             yield f"{action.action_id}: {action.tool} is unfinished or contradicted: {names}"
+
+
+def is_refused_at_hang_up(action: Action, history: History) -> bool:
+    """Return whether the caller's last words withdrew `action`, and a later step refused it."""
+    return action.call.words[-1].intent in WITHDRAWAL_INTENTS and any(
+        other.call is action.call
+        and other.key == action.key
+        and other.step["record_index"] > action.step["record_index"]
+        and dialogue_pb2.ACTION_STATUS_REFUSED in other.statuses
+        for other in list_actions(history)
+    )
 
 
 def is_approval_forgotten(action: Action) -> bool:

@@ -427,6 +427,21 @@ def park_without_listing(history: History, call: Call) -> None:
     set_action_statuses(call, dialogue_pb2.ACTION_STATUS_PARKED)
 
 
+@expect_violation("actions_missing", "pay_offer is unfinished or contradicted: ['ACTION_STATUS_P")
+def refuse_parked_payout_without_withdrawal(history: History, call: Call) -> None:
+    payout = get_payout(history, call)
+    history.calls, history.ledger, history.parked_actions = [call], [], []
+    call.words[-1] = call.words[-1]._replace(intent="goodbye")
+    # The caller heard no amount, so no operator is expected to pay.
+    call.played.clear()
+    remove_records(call, "action_released")
+    set_action_statuses(call, dialogue_pb2.ACTION_STATUS_PARKED)
+    call.records.append({"kind": {"step_committed": {**payout.step, "turn": 1000, "step": 0}}})
+    action_id = {"turn": 1000, "step": 0, "index": len(payout.step["plan"]["actions"])}
+    result = {"id": action_id, "status": dialogue_pb2.ACTION_STATUS_REFUSED}
+    call.records.append({"kind": {"action_finished": result}})
+
+
 @expect_violation("actions_missing", "REJECTED")
 def reject_applied_actions(history: History, call: Call) -> None:
     set_action_statuses(call, dialogue_pb2.ACTION_STATUS_REJECTED)
