@@ -19,6 +19,8 @@ Each had been relaxed after a failing run. Tests are in `testing/kiln-check/test
 | A start over speech that waited in the gateway's socket | Speech counts from its delivery | `speech_that_the_gateway_left_unread_does_not_excuse_a_talk_over` |
 | A fixed prompt that outlasts its epoch on a carrier | Its epoch comes from the log, in the call's last term | `fixed_prompt_on_a_carrier_is_stale_after_its_epoch` |
 | A start in the pause after an uncommitted word that lost one frame | It must lose over half | `uncommitted_word_protects_its_pause_unless_it_lost_over_half_of_its_frames` |
+| Five cancelled frames from a frozen gateway, which should hold one | One | `paused_gateway_may_hold_only_one_frame`, `continue_playout_after_pause` |
+| The gateway's apology inside another prompt | It is in the order of the prompts | `start_apology_inside_prompt` |
 | Frames that TCP never confirmed, without a gap in the log | They need a gap | `unconfirmed_frames_must_be_a_logged_gap` |
 
 The starved workloads have their first CPU shares again. The test of a frame's logged clock sends 2,250 frames
@@ -55,6 +57,7 @@ instead of 750, and a new test fails a gateway just after its spares start.
 - A client leaves a controller after 1.4 s of late audio at most, where its test once required 440 ms. The fence discards
   that audio, so the cost is silence.
 - The `power` faults cannot show a missing directory sync, because any sync on ext4 commits earlier directory changes.
+  A unit test in `kiln-store` covers the sync after a segment's creation.
 
 ## Cost
 

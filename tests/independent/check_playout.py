@@ -11,7 +11,9 @@ from scripted_audio import FRAME_US, PROMPT, REPLY, Epoch
 CANCELLATION_LIMIT_US = 100_000
 # The agent must yield once ingest has 120 ms of speech. The fence then allows 100 ms.
 BARGE_IN_FRAME_COUNT = 6
-GATEWAY_HELD_FRAME_COUNT = 5
+# A gateway checks its fence directly before each write.
+GATEWAY_HELD_FRAME_COUNT = 1
+HOLD_IN_FLIGHT_FRAME_COUNT = 5
 PROTECTED_PAUSE_US = 4_000_000
 # Audio after a longer silence is a new start.
 MAX_FRAME_SPACING_US = 80_000
@@ -37,7 +39,7 @@ def list_cancellations(call: Call) -> list[tuple[Epoch, int]]:
 
 
 def is_held_by_gateway(call: Call, history: History, frames: list[PlayedFrame]) -> bool:
-    """The fence cannot stop the few frames that passed it just before their gateway paused."""
+    """The fence cannot stop the frame that passed it just before its gateway paused."""
     gateways = {stream.gateway for stream in call.streams}
     is_held = len(frames) <= GATEWAY_HELD_FRAME_COUNT and any(
         fault.action == "pause"
@@ -63,7 +65,7 @@ def check_stale_audio(call: Call, history: History) -> Iterator[str]:
 
 
 def list_held_frames(call: Call, history: History) -> Iterator[PlayedFrame]:
-    """Yield the few frames that a paused gateway sent on waking, after its call had moved."""
+    """Yield the frame that each paused gateway sent on waking, after its call had moved."""
     late_frames = [frame for frame in call.played if frame.superseded_gateway]
     for fault in history.faults:
         frames = [
@@ -83,7 +85,7 @@ def is_hole_at_hold(call: Call, previous: PlayedFrame, frame: PlayedFrame) -> bo
         frame.word.frame_index,
         frame.word.frame_index - previous.word.frame_index - 1,
     )
-    return any(0 <= count <= GATEWAY_HELD_FRAME_COUNT for count in skipped_counts) and any(
+    return any(0 <= count <= HOLD_IN_FLIGHT_FRAME_COUNT for count in skipped_counts) and any(
         previous.earliest_us < call.sent[hold.frames[-1]].sent_us
         and call.sent[hold.frames[0]].sent_us < frame.latest_us
         for hold in call.holds

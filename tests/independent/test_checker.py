@@ -10,7 +10,7 @@ import pytest
 import record_pb2
 from actions import Action, list_actions, list_applied
 from check_consent import Approval, count_sent_frames, find_approval
-from check_playout import GATEWAY_HELD_FRAME_COUNT, list_cancellations, list_protected_intervals
+from check_playout import HOLD_IN_FLIGHT_FRAME_COUNT, list_cancellations, list_protected_intervals
 from check_service import has_typed_lookup
 from checker import CHECKS, list_violations
 from history import (
@@ -260,6 +260,13 @@ def repeat_prompt_frame(history: History, call: Call) -> None:
     call.played.insert(index, call.played[index])
 
 
+@expect_violation("audio_disorder", "played after")
+def start_apology_inside_prompt(history: History, call: Call) -> None:
+    index = find_played_index(call, PROMPT)
+    word = call.played[index].word._replace(text="I", word_index=0, position=0, frame_index=0)
+    call.played.insert(index, call.played[index]._replace(word=word))
+
+
 @expect_violation("audio_disorder", "older epoch")
 def play_older_epoch(history: History, call: Call) -> None:
     call.played.append(call.played[find_played_index(call, REPLY)])
@@ -269,7 +276,7 @@ def play_older_epoch(history: History, call: Call) -> None:
 def continue_playout_after_pause(history: History, call: Call) -> None:
     history.faults = [Fault("pause", ("gateway-z0-0",), 0, call.ended_us)]
     frame = call.played[find_played_index(call, REPLY)]._replace(superseded_gateway="gateway-z0-0")
-    call.played += [frame] * (GATEWAY_HELD_FRAME_COUNT + 1)
+    call.played += [frame] * 2
 
 
 @expect_violation("wrong_replies", "no committed step")
@@ -402,7 +409,7 @@ def ignore_carrier_hold(history: History, call: Call) -> None:
 def skip_frames_at_carrier_hold(history: History, call: Call) -> None:
     ignore_carrier_hold(history, call)
     index = find_played_index(call, PROMPT)
-    del call.played[index : index + GATEWAY_HELD_FRAME_COUNT + 1]
+    del call.played[index : index + HOLD_IN_FLIGHT_FRAME_COUNT + 1]
 
 
 @expect_violation("actions_duplicated", "payout to")

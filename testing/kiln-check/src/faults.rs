@@ -12,6 +12,10 @@ const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
 const RECOVERY_TIME: Duration = Duration::from_secs(5);
 const MAX_LOSSLESS_PAUSE: Duration = Duration::from_secs(3);
 const MAX_LOSSLESS_PARTITION: Duration = Duration::from_secs(60);
+/// A gateway checks its fence directly before each write.
+const MAX_FRAMES_HELD_IN_PAUSE: u32 = 1;
+/// The fence admits at most 80 ms of audio after the last contact with the controller.
+const MAX_FRAMES_HELD_IN_PARTITION: u32 = 5;
 
 /// What happened to a gateway. Nothing else, such as slowness or a drain, excuses anything.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,11 +59,21 @@ impl FaultHistory {
         })
     }
 
-    /// Returns whether a fault can have held audio that arrived from `gateway` at `time`.
-    pub(crate) fn excuses_held_audio(&self, gateway: SocketAddr, time: Timestamp) -> bool {
+    /// Returns whether a fault can have held `frame_count` frames that arrived from `gateway` at `time`.
+    pub(crate) fn excuses_held_audio(
+        &self,
+        gateway: SocketAddr,
+        time: Timestamp,
+        frame_count: u32,
+    ) -> bool {
         self.gateway_faults.iter().any(|(address, period, kind)| {
+            let max_frame_count = match kind {
+                GatewayFaultKind::Kill => 0,
+                GatewayFaultKind::Pause => MAX_FRAMES_HELD_IN_PAUSE,
+                GatewayFaultKind::Partition => MAX_FRAMES_HELD_IN_PARTITION,
+            };
             *address == gateway
-                && *kind != GatewayFaultKind::Kill
+                && frame_count <= max_frame_count
                 && (period.start..period.end + RECOVERY_TIME).contains(&time)
         })
     }

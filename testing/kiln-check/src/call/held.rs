@@ -16,8 +16,6 @@ use crate::findings::Exemption;
 use crate::logged::FrameArrival;
 use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, Transport};
 
-/// A gateway's fence admits at most 80 ms of audio after its last contact with the controller.
-const MAX_HELD_FRAMES: u32 = 5;
 /// How much longer than its leg's fastest frame a caller frame may take to be read.
 const MAX_READ_DELAY: Duration = FRAME_DURATION;
 
@@ -32,10 +30,12 @@ impl CallCheck<'_> {
         let is_in_fault = |run: &HeardRun| {
             let sent_count = self.observation.count_frames_by(run.last_arrival);
             let gateway = self.observation.find_gateway(sent_count.saturating_sub(1));
-            gateway.is_some_and(|gateway| self.faults.excuses_held_audio(gateway, run.last_arrival))
+            gateway.is_some_and(|gateway| {
+                self.faults
+                    .excuses_held_audio(gateway, run.last_arrival, frame_count)
+            })
         };
         let is_held = self.observation.transport == Transport::Carrier
-            && frame_count <= MAX_HELD_FRAMES
             && (self.log.frames.samples.iter().any(|sample| sample.leg > 0)
                 || self.has_lost_last_leg())
             && runs.into_iter().all(is_in_fault);

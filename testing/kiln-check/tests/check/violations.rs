@@ -1004,3 +1004,16 @@ fn fixed_prompt_on_a_carrier_is_stale_after_its_epoch() {
         });
     }
 }
+
+#[test]
+fn paused_gateway_may_hold_only_one_frame() {
+    assert_key_on(Transport::Carrier, Some(StaleAudio), |history| {
+        history.add_gateway_fault(0, 178..190, Pause);
+        for frame in &mut history.agent_frames[78..80] {
+            frame.arrived_at = get_frame_time(189);
+        }
+        history.records[3].frame_count = 179;
+        history.records[3].client_clock_us = history.get_client_clock(179);
+        close_line(history, FRAME_COUNT, CloseReason::Lost);
+    });
+}
