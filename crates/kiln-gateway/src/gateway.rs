@@ -37,6 +37,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// It stays up to this much longer to deliver a backlog, which no other node has.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(60);
+/// And this long after a backlog, during which no controller could move its calls.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Serves many carrier calls. It owns no socket, clock or thread: a call writes to the [`RtpPort`] or
 /// [`StreamSocket`] that the driver gave it, so that nothing comes between the fence and the write.
@@ -66,6 +68,8 @@ pub struct Gateway {
     next_timer_at: Timestamp,
     next_check_at: Timestamp,
     drain_deadline: Option<Timestamp>,
+    /// [`MOVE_TIMEOUT`] after the last backlog of a drain.
+    move_deadline: Timestamp,
 }
 
 impl Gateway {
@@ -98,6 +102,7 @@ impl Gateway {
             next_timer_at: Timestamp::ZERO,
             next_check_at: Timestamp::ZERO,
             drain_deadline: None,
+            move_deadline: Timestamp::ZERO,
         }
     }
 
@@ -290,7 +295,8 @@ impl Gateway {
         (self.drain_deadline).is_some_and(|deadline| {
             self.calls.is_empty()
                 || now >= deadline + BACKLOG_TIMEOUT
-                || now >= deadline && !self.context.driver.client.has_backlog(now)
+                || now >= deadline.max(self.move_deadline)
+                    && !self.context.driver.client.has_backlog(now)
         })
     }
 
@@ -491,7 +497,12 @@ impl Gateway {
         let silence_weight = open_calls
             .map(|(_, call)| get_silence_weight(&call.media))
             .sum();
+        if self.drain_deadline.is_some() && self.context.driver.client.has_backlog(now) {
+            self.move_deadline = now + MOVE_TIMEOUT;
+        }
         let report = GatewayReport {
+            drain_age_ms: (self.drain_deadline)
+                .map(|deadline| (now + DRAIN_TIMEOUT - deadline).as_millis() as u32),
             load: self.admission.report_load(self.calls.len()).into(),
             hears_carrier: self
                 .carrier_silence

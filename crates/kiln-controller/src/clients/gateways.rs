@@ -62,6 +62,8 @@ impl Gateways for GatewayView<'_> {
             Some(Purpose::Evacuation) => self.call.is_some_and(Call::is_caller_silent),
             Some(_) => {
                 self.call.is_some_and(Call::is_caller_listening)
+                    || Duration::from_millis(get_gateway_report(client).drain_age_ms().into())
+                        >= QUIET_DRAIN_PERIOD
                     || (client.draining_since)
                         .is_some_and(|time| self.now - time >= QUIET_DRAIN_PERIOD)
             }

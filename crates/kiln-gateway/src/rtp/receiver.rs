@@ -48,6 +48,10 @@ const MAX_EXCESS_LOSS: u32 = 8000;
 const MAX_EXCESS_LOSS_LEAD: Duration = Duration::from_secs(2);
 /// The loss (600 ms) that stands for a discarded key or utterance. A shorter one in silence is no gap.
 const DISCARDED_INPUT_LOSS: u32 = 4800;
+/// A loss of up to this many consecutive packets is scattered.
+const MAX_SCATTERED_RUN_LENGTH: u32 = 4;
+/// A source may pause its audio for this many samples (300 ms) after a key press.
+const MAX_PAUSE_AFTER_PRESS: u32 = 2400;
 const FRAME_SAMPLE_COUNT: u32 = FRAME_BYTES as u32;
 
 #[derive(Default)]
@@ -145,7 +149,7 @@ impl RtpReceiver {
         let overdue = (now - self.depacketizer.next_audio_at.unwrap_or(now))
             .saturating_sub(SAMPLE_DURATION * self.depacketizer.filled_sample_count);
         (self.depacketizer.keypad).start_press(now, key, KeyMethod::Info, overdue, timeline);
-        self.depacketizer.record_press(now);
+        self.depacketizer.record_press(now, 0);
     }
 
     /// Confirms the current silence if the source's `packet_count` shows that nothing is missing.
@@ -200,6 +204,11 @@ impl RtpReceiver {
         {
             self.depacketizer.report_discarded_input(now, timeline);
         }
+    }
+
+    pub fn compute_scattered_loss_share(&self) -> f32 {
+        let counts = &self.depacketizer.counts;
+        counts.scattered_loss_count as f32 / counts.packet_count.max(1) as f32
     }
 
     /// Returns whether the source has played music or an announcement in the current hold.
@@ -274,6 +283,8 @@ impl RtpReceiver {
 struct PacketCounts {
     /// Packets that were delivered or logged as lost.
     packet_count: u32,
+    /// Packets that were lost in runs of up to [`MAX_SCATTERED_RUN_LENGTH`].
+    scattered_loss_count: u32,
     /// Packets that the source sent before the first one seen here.
     offset: u32,
     /// The difference at the last report. It becomes `offset` if the next packet shows no loss.
@@ -298,8 +309,8 @@ struct Depacketizer {
     filled_sample_count: u32,
     is_silence_announced: bool,
     is_in_speech: bool,
-    /// A key press, for which a source may pause its audio, has followed the last audio.
-    has_press: bool,
+    /// The samples that the source may skip for the key presses since the last audio, or 0 without any.
+    press_sample_count: u32,
     /// Lost packets whose length the next audio will show.
     unlogged_loss_count: u32,
     /// How far the silence that replaced delayed packets has put the log ahead of the source.
@@ -356,6 +367,10 @@ impl Depacketizer {
             }
         };
         self.counts.packet_count = self.counts.packet_count.wrapping_add(lost_count + 1);
+        if lost_count <= MAX_SCATTERED_RUN_LENGTH {
+            self.counts.scattered_loss_count =
+                self.counts.scattered_loss_count.saturating_add(lost_count);
+        }
         if let (Some(offset), 0) = (self.counts.unverified_offset.take(), lost_count) {
             self.counts.offset = offset;
         }
@@ -455,7 +470,7 @@ impl Depacketizer {
     fn is_stalled(&self) -> bool {
         self.may_stall_in_speech
             && !self.is_silence_announced
-            && !self.has_press
+            && self.press_sample_count == 0
             && self.filled_sample_count < MAX_STALL_SAMPLE_COUNT
     }
 
@@ -508,7 +523,7 @@ impl Depacketizer {
         self.next_timestamp = Some(packet.timestamp().wrapping_add(payload.len() as u32));
         self.next_audio_at = Some(now + SAMPLE_DURATION * payload.len() as u32);
         self.filled_sample_count = 0;
-        (self.is_silence_announced, self.has_press) = (false, false);
+        (self.is_silence_announced, self.press_sample_count) = (false, 0);
         self.is_in_speech = timeline.is_in_speech();
         self.quiet_sample_count = if self.is_in_speech {
             0
@@ -534,7 +549,7 @@ impl Depacketizer {
             packet.timestamp().wrapping_sub(expected) as i32
         });
         // A relay that renumbers its packets shows an upstream loss only in the timestamps.
-        let is_jump = advance >= FRAME_BYTES as i32 && !self.has_press;
+        let is_jump = advance >= FRAME_BYTES as i32 && advance as u32 > self.press_sample_count;
         let starts_talkspurt = self.suppression.is_pause_plausible(self.is_in_speech)
             && (packet.marker_bit() || !(self.is_in_speech || self.is_source_continuous));
         let is_unexplained_jump = is_jump && !(self.is_silence_announced || starts_talkspurt);
@@ -591,7 +606,9 @@ impl Depacketizer {
         if sample_count == 0 {
             return;
         }
-        if !self.has_press || sample_count > self.filled_sample_count + MAX_EXCESS_SILENCE {
+        if self.press_sample_count == 0
+            || sample_count > self.filled_sample_count + MAX_EXCESS_SILENCE
+        {
             (self.quiet_sample_count, self.is_source_continuous) = (0, false);
         }
         // Silence counts toward a payout's hold, so it cannot exceed the time that passed.
@@ -615,7 +632,7 @@ impl Depacketizer {
     }
 
     fn handle_event(&mut self, now: Timestamp, event: TelephoneEvent, timeline: &mut Timeline) {
-        self.record_press(now);
+        self.record_press(now, event.duration);
         match (self.presses.handle_event(event), event.get_key()) {
             (true, Some(key)) => {
                 self.keypad
@@ -627,8 +644,12 @@ impl Depacketizer {
     }
 
     /// A continuous source gets no timer, which would log the time of a stall after the press twice.
-    fn record_press(&mut self, now: Timestamp) {
-        self.has_press = true;
+    fn record_press(&mut self, now: Timestamp, event_duration: u32) {
+        let elapsed = now - self.next_audio_at.unwrap_or(now);
+        let sample_count = event_duration.max(elapsed.div_duration_f64(SAMPLE_DURATION) as u32);
+        self.press_sample_count = self
+            .press_sample_count
+            .max(sample_count.saturating_add(MAX_PAUSE_AFTER_PRESS));
         self.record_sound(now);
         if !self.is_source_continuous {
             self.announce_silence(now);

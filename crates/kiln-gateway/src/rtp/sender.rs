@@ -112,10 +112,14 @@ impl RtpSender {
     pub fn handle_report_blocks<'a>(
         &mut self,
         now: Timestamp,
+        scattered_share: f32,
         mut blocks: impl Iterator<Item = ReportBlock<'a>>,
     ) -> PlayoutReport {
         (blocks.find(|block| block.ssrc() == self.ssrc))
-            .map(|block| self.playout_loss.handle_report(now, &block))
+            .map(|block| {
+                self.playout_loss
+                    .handle_report(now, &block, scattered_share)
+            })
             .unwrap_or_default()
     }
 

@@ -295,6 +295,7 @@ impl RtpSession {
             plaintext = self.decryptor.as_mut()?.decrypt_rtcp(packet)?;
             packet = &plaintext;
         }
+        let scattered_share = self.receiver.compute_scattered_loss_share();
         let playout = match Compound::parse(packet).ok()?.next()?.ok()? {
             Packet::Sr(report) => {
                 self.receiver.handle_sender_report(
@@ -305,17 +306,18 @@ impl RtpSession {
                     timeline,
                 );
                 self.sender
-                    .handle_report_blocks(now, report.report_blocks())
+                    .handle_report_blocks(now, scattered_share, report.report_blocks())
             }
-            Packet::Rr(report) => self
-                .sender
-                .handle_report_blocks(now, report.report_blocks()),
+            Packet::Rr(report) => {
+                self.sender
+                    .handle_report_blocks(now, scattered_share, report.report_blocks())
+            }
             _ => Default::default(),
         };
         if playout.has_loss {
             timeline.report_playout_loss();
         }
-        if let Some(expires_at) = playout.expires_at.filter(|expires_at| *expires_at > now) {
+        if let Some(expires_at) = playout.expires_at {
             timeline.record_playout_report(expires_at);
         }
         self.last_received_at = now;

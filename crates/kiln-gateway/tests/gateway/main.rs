@@ -2,6 +2,7 @@
 
 mod cluster;
 mod controller;
+mod drain;
 mod playout;
 mod redundancy;
 mod sip;

@@ -1060,3 +1060,17 @@ fn known_issue_first_packet_that_misses_the_reorder_timeout_is_a_gap() {
         "the first late packet was discarded"
     );
 }
+
+#[test]
+fn press_excuses_only_a_short_jump_of_a_continuous_source() {
+    for (pause_frame_count, expects_loss) in [(5u32, false), (50, true)] {
+        let mut line = Line::new();
+        for sequence in 0..60 {
+            line.send_audio(sequence, sequence.into(), 'a');
+        }
+        line.send_press(b'1', 60, 60 * 160);
+        line.advance_ms(20 * u64::from(pause_frame_count));
+        line.send_audio(65, 70 + pause_frame_count, 'b');
+        assert_eq!(line.take_summary().contains('_'), expects_loss);
+    }
+}

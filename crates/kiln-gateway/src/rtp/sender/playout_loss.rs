@@ -33,6 +33,8 @@ pub(super) struct PlayoutLoss {
     send_times: [Timestamp; SEND_TIME_COUNT as usize],
     reported_count: u32,
     lost_count: i32,
+    /// Some report has been current, so one that does not advance shows that nothing arrives.
+    has_current_reports: bool,
     /// The share of lost packets in each of the last report intervals, newest first.
     loss_shares: [Option<f32>; 3],
     /// No report counts the previous source's last packets, or those before the first that arrived.
@@ -48,6 +50,7 @@ impl PlayoutLoss {
             send_times: [Timestamp::ZERO; SEND_TIME_COUNT as usize],
             reported_count: 0,
             lost_count: 0,
+            has_current_reports: false,
             loss_shares: [None; 3],
             has_unreported_handover: is_replacement,
         }
@@ -58,7 +61,13 @@ impl PlayoutLoss {
         self.sent_count += 1;
     }
 
-    pub fn handle_report(&mut self, now: Timestamp, block: &ReportBlock) -> PlayoutReport {
+    /// `scattered_share` is the share of the caller's packets that were lost in short runs.
+    pub fn handle_report(
+        &mut self,
+        now: Timestamp,
+        block: &ReportBlock,
+        scattered_share: f32,
+    ) -> PlayoutReport {
         // The cycle count is ignored, because a carrier that resets its statistics restarts it.
         let last_sequence =
             (self.first_sequence.wrapping_add(self.sent_count as u16)).wrapping_sub(1);
@@ -70,19 +79,34 @@ impl PlayoutLoss {
         }
         // The field is a signed 24-bit integer, because duplicates count as received.
         let lost_count = (block.cumulative_lost() << 8) as i32 >> 8;
-        let has_burst =
-            self.record_interval(reported_count.unwrap_or(self.reported_count), lost_count);
+        let expires_at = reported_count
+            .and_then(|count| self.get_send_time(now, count + MAX_UNREPORTED_PACKET_COUNT))
+            .map(|sent_at| sent_at + MAX_REPORT_DELAY)
+            .filter(|expires_at| *expires_at > now);
+        let has_outage = self.has_current_reports
+            && expires_at.is_none()
+            && reported_count == Some(self.reported_count);
+        self.has_current_reports |= expires_at.is_some();
+        let has_burst = self.record_interval(
+            reported_count.unwrap_or(self.reported_count),
+            lost_count,
+            scattered_share,
+        );
         PlayoutReport {
-            has_loss: std::mem::take(&mut self.has_unreported_handover) || has_burst,
-            expires_at: reported_count
-                .and_then(|count| self.get_send_time(now, count + MAX_UNREPORTED_PACKET_COUNT))
-                .map(|sent_at| sent_at + MAX_REPORT_DELAY),
+            has_loss: std::mem::take(&mut self.has_unreported_handover) || has_burst || has_outage,
+            expires_at,
         }
     }
 
     /// Returns whether the loss since the previous report could hide a word. A report has only
     /// counts, so the loss beyond the lowest rate of the last intervals is taken for one burst.
-    fn record_interval(&mut self, reported_count: u32, lost_count: i32) -> bool {
+    /// Recurring bursts have a steady rate too, so at most `scattered_share` is excused.
+    fn record_interval(
+        &mut self,
+        reported_count: u32,
+        lost_count: i32,
+        scattered_share: f32,
+    ) -> bool {
         if lost_count <= self.lost_count - MIN_BURST_PACKET_COUNT {
             // The carrier has reset its statistics.
             self.lost_count = 0;
@@ -91,7 +115,9 @@ impl PlayoutLoss {
         let interval_packet_count = (reported_count - self.reported_count) as f32;
         (self.reported_count, self.lost_count) = (reported_count, lost_count);
         let steady_share = (self.loss_shares.into_iter().flatten().reduce(f32::min))
-            .map_or(0.0, |share| share.clamp(0.0, MAX_STEADY_LOSS_SHARE));
+            .map_or(0.0, |share| {
+                share.clamp(0.0, scattered_share.min(MAX_STEADY_LOSS_SHARE))
+            });
         if interval_packet_count > 0.0 {
             self.loss_shares.rotate_right(1);
             self.loss_shares[0] = Some(interval_lost_count / interval_packet_count);

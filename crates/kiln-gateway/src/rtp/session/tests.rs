@@ -237,7 +237,8 @@ fn reception_report_flags_a_burst_or_a_high_rate_of_playout_loss() {
     for (lost_counts, expected) in [
         ([0, 9, 9], [false, false, false]),
         ([0, 10, 10], [false, true, false]),
-        ([12, 26, 42], [true, false, false]),
+        // Nothing shows that these losses are scattered.
+        ([12, 26, 42], [true, true, true]),
         ([50, 100, 150], [true, true, true]),
         ([0, 0xFF_FFFF, 0], [false, false, false]),
         // An earlier burst is no steady loss.
@@ -254,6 +255,34 @@ fn reception_report_flags_a_burst_or_a_high_rate_of_playout_loss() {
         });
         assert_eq!(actual, expected, "{lost_counts:?}");
     }
+}
+
+#[test]
+fn steady_playout_loss_is_excused_as_far_as_the_uplink_has_scattered_loss() {
+    let mut call = TestCall::new(build_parameters());
+    let actual = [12, 26, 42, 71].map(|lost_count| {
+        for index in 0..250 {
+            call.run_frames(1, &[(NEGOTIATED, 1)][..usize::from(index % 20 != 1)]);
+        }
+        call.receive_report(0, lost_count);
+        call.run_frames(1, &[(NEGOTIATED, 1)]);
+        (call.take_flags().iter()).any(|flags| flags & CallerFrame::PLAYOUT_LOSS != 0)
+    });
+    assert_eq!(actual, [true, false, false, true]);
+}
+
+#[test]
+fn reception_reports_that_stop_advancing_are_a_playout_loss() {
+    let mut call = TestCall::new(build_parameters());
+    for unreported_count in [0, 250] {
+        call.run_frames(250, &[(NEGOTIATED, 1)]);
+        call.receive_report(unreported_count, 0);
+    }
+    call.run_frames(1, &[(NEGOTIATED, 1)]);
+    assert_eq!(
+        call.take_flags(),
+        [CallerFrame::PLAYOUT_REPORTED, CallerFrame::PLAYOUT_LOSS]
+    );
 }
 
 #[test]
