@@ -675,8 +675,7 @@ impl Merger {
             input.start.1 = input.start.1.min(anchor.index);
             // The skipped frames were compared with all that the log has there, so they are new.
             let first_index = input.cursor.max(self.first_restored_index);
-            if anchor.index > 0 && anchor.index.saturating_sub(skipped_count as u32) >= first_index
-            {
+            if anchor.index.saturating_sub(skipped_count as u32) >= first_index {
                 input.alignment = Alignment::Aligned;
             }
         }

@@ -886,3 +886,12 @@ fn former_owners_audio_after_a_loss_follows_what_the_copy_logged_in_it() {
     harness.deliver(0, "___e");
     harness.assert_log("a/bc|f", &[(3, "e")]);
 }
+
+#[test]
+fn copys_audio_before_the_first_logged_frame_is_late() {
+    let mut harness = Harness::new(true);
+    harness.deliver(COPY, "abc");
+    harness.deliver(0, "c");
+    let expected = [(0, "ab".to_owned())];
+    assert_eq!(harness.late, expected, "the copy's first frames are lost");
+}
