@@ -6,7 +6,7 @@ use std::ops::Range;
 use kiln_agent::spoken::{find_digit_runs, split_words};
 use kiln_audio::{Frame, SILENT_FRAME};
 use kiln_protocol::CallId;
-use kiln_protocol::frame::list_late_frames;
+use kiln_protocol::frame::{CallerFrame, list_late_frames};
 use kiln_protocol::record::Record;
 use kiln_protocol::record::record::Kind;
 
@@ -58,6 +58,12 @@ impl Admin {
             }
         }
         if role != Role::Administrator {
+            // Audio on hold has no transcript, so nothing shows what to mask.
+            for (audio, frame) in caller_channel.iter_mut().zip(&frames) {
+                if frame.has_flag(CallerFrame::ON_HOLD) {
+                    *audio = SILENT_FRAME;
+                }
+            }
             let late_index = frames.len() as u32;
             let mut ranges = list_untranscribed_frames(&records, late_index);
             ranges.extend(has_untranscribed_late_frames(&records).then_some(late_index..u32::MAX));

@@ -31,3 +31,16 @@ fn speech_that_a_hang_up_cut_off_is_silent_unless_an_approver_must_review_it() {
         );
     }
 }
+
+#[test]
+fn only_an_administrator_hears_audio_that_was_logged_on_hold() {
+    let mut calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    calls[0].frame_flags = kiln_protocol::frame::CallerFrame::ON_HOLD;
+    let (_fixture, admin) = create_admin(&calls);
+    for role in [Role::Listener, Role::Approver, Role::Administrator] {
+        let recording = admin.build_recording(calls[0].id, role).unwrap();
+        let channels = kiln_audio::wav::decode_wav(&recording).unwrap();
+        let is_audible = channels[0].iter().any(|sample| *sample != 0xFF);
+        assert_eq!(is_audible, role == Role::Administrator, "{role:?}");
+    }
+}

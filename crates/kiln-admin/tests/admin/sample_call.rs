@@ -29,6 +29,7 @@ pub struct SampleCall {
     pub payout_status: ActionStatus,
     pub has_gap_in_offer: bool,
     pub late_frame: Option<CallerFrame>,
+    pub frame_flags: u8,
 }
 
 impl SampleCall {
@@ -47,6 +48,7 @@ impl SampleCall {
             payout_status,
             has_gap_in_offer: false,
             late_frame: None,
+            frame_flags: 0,
         }
     }
 
@@ -55,6 +57,7 @@ impl SampleCall {
         let build_frame = |sequence: u32| {
             let mut frame = CallerFrame {
                 sequence,
+                flags: self.frame_flags,
                 played_epoch: Epoch::new(1, 0),
                 played_frame_count: sequence.saturating_sub(10).min(35),
                 ..CallerFrame::new_zeroed()

@@ -759,6 +759,15 @@ fn send_overtaken_key(cluster: &mut Cluster, is_late: bool) -> Vec<u8> {
             carrier.write_request("INFO", "", key);
         }
     }
+    if !is_late {
+        let responses = std::iter::repeat_with(|| carrier.receive_message());
+        for response in responses
+            .filter(|message| message.contains(" INFO\r\n"))
+            .take(3)
+        {
+            assert!(response.starts_with("SIP/2.0 200"), "{response}");
+        }
+    }
     cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.keypad == b'3'));
     let controller = cluster.lock_controller();
     let keys = controller.frames.iter().map(|frame| frame.keypad);
