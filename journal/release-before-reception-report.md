@@ -9,7 +9,8 @@ ignored a reported loss that was over 1 s before the answer.
 
 **Fix.** The gateway [flags a frame](reception-reports.md) for each report that accounts for its audio. If a call had one in the 35 s before
 the terms ended, the hold lasts until one covers them. Once the last report is 35 s old, the request is repeated. A hang-up before the report is a defect, which an
-operator must review. Each utterance's record has the last report, for a new owner. On any line, a loss of 200 ms during the terms repeats them.
+operator must review. Each utterance's record has the last report, for a new owner. On any line, a loss of 60 ms during the terms repeats them.
+That limit was 200 ms until the simulation (`--stress-gateways`, seed 8830139) paid after a loss of 190 ms, which a SIPREC copy had also repaired.
 
 **Failed attempt.** The hold first waited only 8 s longer. An independent test of that fix, by a model, showed that clean reports every 20 s could miss the wait in each repetition, up to a transfer.
 

@@ -20,7 +20,7 @@ const MAX_TIMING_ERROR_FRAMES: u32 = to_frame_count(200);
 pub const MAX_LOST_FRAMES: u32 = to_frame_count(60) - 1;
 /// The same before an approval by key.
 const MAX_LOST_FRAMES_WITH_KEY: u32 = to_frame_count(400) - 1;
-/// After an approval by key, [`MAX_LOST_FRAMES`] applies to each window of this length. No word is
+/// In the terms and after an approval by key, [`MAX_LOST_FRAMES`] applies to each window of this length. No word is
 /// hidden, but scattered losses do not add up.
 const WORD_WINDOW_FRAMES: u32 = to_frame_count(200);
 
@@ -244,7 +244,7 @@ pub fn is_question_void(evidence: &Evidence) -> bool {
 fn may_hide_terms(request: &Request, losses: impl Iterator<Item = Range<u32>> + Clone) -> bool {
     let end_frame = request.terms_end_frame.unwrap_or(u32::MAX);
     let losses = losses.map(move |frames| frames.start.min(end_frame)..frames.end.min(end_frame));
-    exceeds_window_limit(losses, WORD_WINDOW_FRAMES - 1, 2 * WORD_WINDOW_FRAMES)
+    exceeds_window_limit(losses, MAX_LOST_FRAMES, WORD_WINDOW_FRAMES)
 }
 
 /// Returns whether `losses`, which may overlap, cover over `max_frame_count` frames of any second.

@@ -289,7 +289,7 @@ fn reported_playout_loss_repeats_the_request_once_the_terms_have_begun() {
 
 #[test]
 fn loss_in_both_directions_that_hides_the_amount_repeats_the_request() {
-    for (loss_ms, expected_count) in [(180, 1), (200, 2), (380, 2)] {
+    for (loss_ms, expected_count) in [(40, 1), (60, 2), (180, 2), (380, 2)] {
         let mut session = start_call();
         session.say_sentence("payout");
         let start = session.get_time();
