@@ -2,12 +2,12 @@
 
 **Found by** an independent test of the SIP gateway, by a model.
 
-**Symptom.** A caller who paused after the read-back and then described the loss got the number again, and no claim.
+**Symptom.** A caller who paused after the read-back and then described the loss got the number again. The scripted caller did not answer that.
 
-**Cause.** No turn after a fixed prompt accepted the number, because a correction before it may have been taken for noise.
+**Cause.** No turn after a fixed prompt accepts the number, because a correction before it may have been taken for noise.
 
-**Fix.** If the whole read-back played, the loss opens its claim. The caller must still agree to the number before an offer.
+**Tried and undone.** Opening the claim and confirming the number only before the offer. A review by a model found that worse: after a missed correction, the claim opens on someone else's policy.
 
-**Cost.** If a correction was lost and the caller does not repeat it, a claim opens on the wrong policy. It is not paid.
+**Result.** Unchanged. The description is kept, a plain yes opens its claim, and a hang-up sends it as a note.
 
-**Test.** `answer_to_a_later_prompt_does_not_confirm_the_number`.
+**Test.** `loss_after_a_later_prompt_opens_its_claim_once_the_number_is_confirmed`.

@@ -6,13 +6,19 @@ use super::state::{Confirmation, Payout, Topic};
 use super::{Closing, Step};
 use crate::api::NoteKind;
 use crate::language::explanation::find_unexplained_clauses;
-use crate::language::loss::{count_shared_subjects, have_different_causes};
+use crate::language::loss::{count_shared_subjects, have_different_causes, is_loss};
 use crate::language::{Rule, Utterance};
 
 /// Returns whether `utterance` answers `confirmation` with yes, or `None` if it is no answer.
 fn parse_answer(confirmation: &Confirmation, utterance: &Utterance) -> Option<bool> {
     let is_separate_loss = *confirmation == Confirmation::SeparateLoss;
-    if utterance.matches(Rule::SameLoss) && is_separate_loss {
+    if *confirmation == Confirmation::EarlierPayout && is_loss(utterance) {
+        None
+    } else if *confirmation == Confirmation::EarlierPayout
+        && utterance.matches(Rule::PayoutAgreement)
+    {
+        Some(true)
+    } else if utterance.matches(Rule::SameLoss) && is_separate_loss {
         Some(false)
     } else if utterance.matches_any(&[Rule::ReadBackAffirmation, Rule::LeadingYes]) {
         Some(true)
@@ -52,8 +58,8 @@ impl Step<'_> {
                 !utterance.matches(Rule::SameLoss) && utterance.matches(Rule::LossDistinction)
             }
             (Confirmation::Loss(_), true) => has_reservation(),
-            (Confirmation::EarlierPayout, true) => !utterance.matches(Rule::GeneralAgreement),
-            (Confirmation::EarlierPayout, false) => utterance.matches(Rule::MixedAnswer),
+            (Confirmation::EarlierPayout, true) => !utterance.matches(Rule::PayoutAgreement),
+            (Confirmation::EarlierPayout, false) => !utterance.matches(Rule::PayoutDenial),
             _ => false,
         }
     }
@@ -92,7 +98,10 @@ impl Step<'_> {
                 match (is_yes, std::mem::take(&mut self.state.is_offer_due)) {
                     (true, true) => self.request_topic(Topic::Payout),
                     (true, false) => {}
-                    (false, _) => self.hand_over(NoteKind::Request, utterance),
+                    (false, _) => {
+                        self.hand_over(NoteKind::Request, utterance);
+                        self.cancel_earlier_payouts();
+                    }
                 }
                 return true;
             }

@@ -26,6 +26,7 @@ const PAUSE_DURATION: Duration = Duration::from_secs(90);
 
 impl Step<'_> {
     pub(super) fn compose_reply(mut self) -> Reply {
+        self.resume_deferred_requests();
         self.check_policy_of_next_claim();
         self.open_claim_if_described();
         let cancellation = self.start_cancellation();

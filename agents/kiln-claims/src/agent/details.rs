@@ -126,7 +126,8 @@ impl Step<'_> {
         let state = &*self.state;
         let text = match state.phase {
             Phase::AwaitingPolicy => String::new(),
-            Phase::VerifyingPolicy => {
+            // If the claim exists already, `open_claim` stores no description.
+            Phase::VerifyingPolicy | Phase::AwaitingDescription | Phase::OpeningClaim => {
                 let request = state
                     .deferred_handover
                     .as_ref()
@@ -134,10 +135,6 @@ impl Step<'_> {
                 format!("{}{} {request}", state.description, state.unsent_details)
                     .trim()
                     .into()
-            }
-            // If the claim exists already, `open_claim` stores no description.
-            Phase::AwaitingDescription | Phase::OpeningClaim => {
-                format!("{}{}", state.description, state.unsent_details)
             }
             Phase::ClaimOpen(_) => state.unsent_details.clone(),
         };

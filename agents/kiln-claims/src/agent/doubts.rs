@@ -64,9 +64,8 @@ impl Doubt {
             Self::Policy => Rule::PolicyAgreement,
             Self::Holder => Rule::HolderAgreement,
             Self::Account => Rule::AccountAgreement,
-            Self::Payment | Self::Claim | Self::Unexplained | Self::Withdrawal => {
-                Rule::GeneralAgreement
-            }
+            Self::Withdrawal => Rule::PayoutAgreement,
+            Self::Payment | Self::Claim | Self::Unexplained => Rule::GeneralAgreement,
         }
     }
 
@@ -145,9 +144,14 @@ impl Step<'_> {
 
     /// Applies `utterance` as the answer to the question about `doubt`. Returns whether it is one.
     pub(super) fn apply_doubt_answer(&mut self, doubt: Doubt, utterance: &Utterance) -> bool {
-        if utterance.matches_any(&[Rule::LeadingNo, Rule::Correction])
-            && !utterance.matches(Rule::MixedAnswer)
-        {
+        let is_denied = match doubt {
+            Doubt::Withdrawal => utterance.matches(Rule::PayoutDenial),
+            _ => {
+                utterance.matches_any(&[Rule::LeadingNo, Rule::Correction])
+                    && !utterance.matches(Rule::MixedAnswer)
+            }
+        };
+        if is_denied {
             self.record_doubts(utterance, Some(doubt));
             match doubt {
                 Doubt::Policy => self.apply_policy_rejection(utterance),
@@ -160,7 +164,13 @@ impl Step<'_> {
             }
             return true;
         }
-        let is_confirmed = utterance.matches(doubt.get_agreement_rule());
+        let is_confirmed = utterance.matches(doubt.get_agreement_rule())
+            || (doubt == Doubt::Claim && utterance.matches(Rule::LeadingYes) && {
+                let selection = self.resolve_selection(utterance);
+                selection.is_certain
+                    && selection.claim_id.as_ref()
+                        == self.state.get_claim().map(|claim| &claim.claim_id)
+            });
         if is_confirmed {
             self.state.doubts.retain(|other| !doubt.covers(*other));
             self.remark = "Thank you.".into();

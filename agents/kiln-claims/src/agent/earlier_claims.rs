@@ -1,6 +1,7 @@
 //! Refusals of a payout that the caller approved on an earlier call, and that may await an operator.
 
 use super::details::redact_text;
+use super::read_back::ReadBack;
 use super::state::{Confirmation, Payout, Phase, push_unique};
 use super::{Closing, Step};
 use crate::api::{Claim, NoteKind};
@@ -9,6 +10,15 @@ use crate::language::explanation::{
 };
 use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
+
+/// Returns whether `utterance` states a reason not to pay, as a complaint about a delay does not.
+pub(super) fn objects_to_payout(utterance: &Utterance) -> bool {
+    utterance.matches_any(&[
+        Rule::PaymentRefusal,
+        Rule::ClaimWithdrawal,
+        Rule::BankChange,
+    ]) || (utterance.matches(Rule::Complaint) && utterance.matches(Rule::AmountDispute))
+}
 
 impl Step<'_> {
     /// Remembers those of the policy's `claims` that this call has not loaded.
@@ -45,7 +55,8 @@ impl Step<'_> {
 
     pub(super) fn cancel_earlier_payouts(&mut self) {
         let state = &mut *self.state;
-        if state.has_policy() {
+        // A misheard number may be the policy of somebody else who awaits a payout.
+        if state.has_policy() && !state.needs_read_back() {
             for (claim, _) in &state.earlier_claims {
                 push_unique(&mut state.due_cancellations, claim.claim_id.clone());
             }
@@ -62,42 +73,69 @@ impl Step<'_> {
             && (!state.earlier_claims.is_empty() || state.get_claim().is_some_and(is_unpaid))
     }
 
-    /// Asks whether an earlier call's approval stands, if `utterance` may take it back in unknown words.
-    pub(super) fn ask_about_earlier_payout(&mut self, utterance: &Utterance) {
-        if self.may_mean_earlier_payout()
-            && self.closing == Closing::NextQuestion
-            && !matches!(self.state.confirmation, Some(Confirmation::SeparateLoss))
-            && self.state.due_cancellations.is_empty()
-            && !(self.state.needs_read_back() && utterance.matches(Rule::PolicyDoubt))
-            && self.state.partial_digits.is_empty()
+    /// Schedules the question whether an earlier call's approval stands, if `utterance` may take it back in unknown words.
+    pub(super) fn check_for_earlier_withdrawal(&mut self, utterance: &Utterance) {
+        let is_withdrawal = || utterance.matches_any(&[Rule::Withdrawal, Rule::PayoutHold]);
+        let is_unexplained = || {
+            !mentions_loss(utterance)
+                && (has_unexplained_match(utterance, Rule::PaymentQualifier, &[])
+                    || !find_unexplained_clauses(utterance, &[Rule::PolicyAgreement]).is_empty())
+                && !utterance.matches(Rule::PolicyDoubt)
+                && find_dictation(utterance, "", "").is_none()
+        };
+        self.state.may_have_withdrawn |= match self.state.has_policy() {
+            true => {
+                self.may_mean_earlier_payout()
+                    && self.state.due_cancellations.is_empty()
+                    && (is_withdrawal() || is_unexplained())
+            }
+            false => is_withdrawal(),
+        };
+    }
+
+    /// Serves the handover or asks the question that had to wait for an accepted policy number.
+    pub(super) fn resume_deferred_requests(&mut self) {
+        let state = &mut *self.state;
+        if !state.has_policy() || self.is_emergency {
+            return;
+        } else if state.needs_read_back() && !state.earlier_claims.is_empty() {
+            if state.deferred_handover.is_some() || state.may_have_withdrawn {
+                state.read_back = ReadBack::Doubted;
+            }
+            return;
+        }
+        if let Some((kind, text)) = state.deferred_handover.take() {
+            state.may_have_withdrawn = false;
+            self.hand_over(kind, &Utterance::parse(&text));
+        } else if self.closing == Closing::NextQuestion
+            && state.confirmation != Some(Confirmation::SeparateLoss)
+            && std::mem::take(&mut state.may_have_withdrawn)
+            && self.may_mean_earlier_payout()
             && self.state.payout == Payout::Idle
-            && (utterance.matches_any(&[Rule::Withdrawal, Rule::PayoutHold])
-                || (!mentions_loss(utterance)
-                    && (has_unexplained_match(utterance, Rule::PaymentQualifier, &[])
-                        || !find_unexplained_clauses(utterance, &[Rule::PolicyAgreement])
-                            .is_empty())))
         {
             self.state.confirmation = Some(Confirmation::EarlierPayout);
         }
     }
 
-    /// Delays a handover until the policy is known, which its note and a refusal need. Returns false
-    /// if the call has a policy, or the caller has already been asked for it.
+    /// Delays a handover until the policy is known, which its note needs, and accepted, which a
+    /// cancellation needs. Returns false if it need not wait, or the caller has already been asked for the number.
     pub(super) fn defer_handover(&mut self, kind: NoteKind, utterance: &Utterance) -> bool {
         let state = &mut *self.state;
         let has_number = state.phase == Phase::VerifyingPolicy
             || find_dictation(utterance, "", "")
                 .is_some_and(|number| number.value.len() == POLICY_DIGITS);
-        let is_deferred = !state.has_policy()
-            && state.other_claims.is_empty()
-            && (has_number
-                || (state.deferred_handover.is_none()
-                    && matches!(kind, NoteKind::Request | NoteKind::BankDetails)));
+        let needs_acceptance = state.needs_read_back()
+            && !state.earlier_claims.is_empty()
+            && objects_to_payout(utterance);
+        let may_ask = state.deferred_handover.is_none()
+            && matches!(kind, NoteKind::Request | NoteKind::BankDetails);
+        let is_deferred = needs_acceptance
+            || (!state.has_policy() && state.other_claims.is_empty() && (has_number || may_ask));
         if is_deferred {
             let (_, text) = state.deferred_handover.get_or_insert((kind, String::new()));
             *text = format!("{text} {}", redact_text(utterance)).trim().into();
             self.is_text_stored = true;
-            if !has_number {
+            if !has_number && !needs_acceptance {
                 self.remark =
                     "A person must handle that, but I need to find your policy first.".into();
             }

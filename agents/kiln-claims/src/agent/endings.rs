@@ -4,6 +4,7 @@ use kiln_agent::{Ending, Trigger};
 
 use super::compose::TRANSFER_ANNOUNCEMENT;
 use super::details::redact_text;
+use super::earlier_claims::objects_to_payout;
 use super::state::{Confirmation, Notice, Payout, Phase};
 use super::{Closing, Step};
 use crate::api::NoteKind;
@@ -165,8 +166,7 @@ impl Step<'_> {
             (true, Rule::BankChange, NoteKind::BankDetails),
             (true, Rule::Complaint, NoteKind::Dispute),
             (
-                self.state.has_stated_offer
-                    || (!has_claim && self.may_mean_earlier_payout() && !is_loss(utterance)),
+                self.state.has_stated_offer,
                 Rule::Objection,
                 NoteKind::Dispute,
             ),
@@ -199,20 +199,20 @@ impl Step<'_> {
             return;
         }
         self.add_note(kind, utterance);
-        self.cancel_current_payout();
-        // Somebody else's enquiry, or a dictated card number, does not take back the holder's approval.
-        let objects_to_earlier_payout = match kind {
-            NoteKind::ThirdParty => utterance.matches(Rule::PaymentRefusal),
-            NoteKind::BankDetails => utterance.matches_any(&[Rule::BankChange, Rule::LeadingNo]),
-            _ => self.may_mean_earlier_payout(),
-        };
-        if objects_to_earlier_payout {
+        let is_objection = objects_to_payout(utterance);
+        // A complaint on a redial may be that the approved payout has not arrived.
+        let keeps_approval =
+            kind == NoteKind::Dispute && !is_objection && self.may_mean_earlier_payout();
+        if !keeps_approval {
+            self.cancel_current_payout();
+            self.state.is_cancellation_due |= self.state.phase == Phase::OpeningClaim;
+        }
+        if is_objection && (blocks_payout || self.may_mean_earlier_payout()) {
             self.cancel_earlier_payouts();
         }
         if blocks_payout || self.state.get_claim().is_none() {
             self.cancel_unsent_payouts();
         }
-        self.state.is_cancellation_due |= self.state.phase == Phase::OpeningClaim;
         self.is_handover = true;
         self.remark = match kind {
             NoteKind::BankDetails => "A person must check your bank details.",

@@ -125,7 +125,9 @@ impl Step<'_> {
         } else {
             self.cancel_current_payout();
         }
-        if self.may_mean_earlier_payout() {
+        if self.may_mean_earlier_payout() && utterance.matches(Rule::Property) {
+            self.state.may_have_withdrawn = !self.state.earlier_claims.is_empty();
+        } else if self.may_mean_earlier_payout() {
             self.cancel_earlier_payouts();
         }
         self.close_offer();

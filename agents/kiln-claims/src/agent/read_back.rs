@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Step;
 use super::details::{has_content, redact_text};
 use super::doubts::Doubt;
+use super::earlier_claims::objects_to_payout;
 use super::payout::has_payout;
 use super::state::{Notice, Payout, Phase, push_unique};
 use super::turn::TOPIC_RULES;
@@ -65,7 +66,6 @@ fn is_neutral(utterance: &Utterance) -> bool {
 }
 
 /// After "Are you still there?", a "yes" answers that, and a correction may have been taken for noise.
-/// So a loss opens its claim, but the caller must confirm the number before an offer.
 fn follows_fixed_prompt(input: &StepInput) -> bool {
     (input.heard.last()).is_some_and(|reply| reply.is_fixed_prompt())
 }
@@ -83,8 +83,9 @@ impl Step<'_> {
             || sentence.is_some_and(|sentence| input.has_heard(&sentence));
         let answers_read_back = has_heard_number && !follows_fixed_prompt(input);
         let is_agreement = utterance.matches(Rule::PolicyAgreement);
-        let has_business =
-            is_loss(utterance) || TOPIC_RULES.iter().any(|(rule, _)| utterance.matches(*rule));
+        let has_business = (self.may_mean_earlier_payout() && objects_to_payout(utterance))
+            || is_loss(utterance)
+            || TOPIC_RULES.iter().any(|(rule, _)| utterance.matches(*rule));
         let is_damaged = input.has_gap || utterance.has_unknown_word();
         let may_be_correction = (is_damaged && !has_business)
             || (input.has_gap && !input.is_gap_short())
@@ -105,8 +106,8 @@ impl Step<'_> {
             ReadBack::Accepted
         } else if previous == ReadBack::Doubted {
             previous
-        } else if has_heard_number && has_business {
-            if has_comment || !answers_read_back {
+        } else if answers_read_back && has_business {
+            if has_comment {
                 push_unique(&mut self.state.doubts, Doubt::Policy);
             }
             ReadBack::Accepted

@@ -6,7 +6,6 @@ use super::doubts::Doubt;
 use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
 use super::{Closing, INTRODUCTION, Step, build_action};
 use crate::api::{Claim, ClaimQuery, Operation, Policy, PolicyStatus};
-use crate::language::Utterance;
 
 impl Step<'_> {
     /// Adds to the reply each statement that the caller did not hear in full.
@@ -86,14 +85,6 @@ impl Step<'_> {
         self.add_notice(notice);
         if notice == Notice::PolicyVerified {
             self.store_earlier_claims(policy.unpaid_claims);
-            if let Some((kind, text)) = self.state.deferred_handover.take() {
-                self.hand_over(kind, &Utterance::parse(&text));
-                self.is_text_stored = false;
-            } else {
-                self.ask_about_earlier_payout(&Utterance::parse(
-                    &self.state.unsent_details.clone(),
-                ));
-            }
         }
     }
 

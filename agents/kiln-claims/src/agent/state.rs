@@ -57,6 +57,9 @@ pub struct State {
     /// The policy's unpaid claims from earlier calls, which this call can only cancel.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) earlier_claims: Vec<(Claim, Payout)>,
+    /// A turn may have taken back an earlier call's approval, and the agent has yet to ask.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) may_have_withdrawn: bool,
     /// The reason and the words of a transfer that waits for the policy.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) deferred_handover: Option<(NoteKind, String)>,

@@ -3,6 +3,7 @@
 use kiln_agent::{Ending, HeardHistory, Trigger};
 
 use super::details::has_content;
+use super::doubts::Doubt;
 use super::read_back::ReadBack;
 use super::selection::has_claim_reference;
 use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
@@ -49,7 +50,8 @@ impl Step<'_> {
         }
         let is_accepted = !is_doubt_answer && self.accept_read_back(&utterance);
         let is_mixed_answer = asked_doubt.is_some()
-            && utterance.matches(Rule::MixedAnswer)
+            && (utterance.matches(Rule::MixedAnswer)
+                || (asked_doubt == Some(Doubt::Withdrawal) && utterance.matches(Rule::LeadingNo)))
             && !utterance.matches_any(&[Rule::Emergency, Rule::Transfer, Rule::PaymentRefusal])
             && self.find_handover_reason(&utterance).is_none();
         if is_doubt_answer || is_mixed_answer {
@@ -71,7 +73,7 @@ impl Step<'_> {
                 && utterance.matches_any(&[Rule::LeadingYes, Rule::LeadingNo]);
             self.apply_utterance(&utterance);
             if !has_open_question {
-                self.ask_about_earlier_payout(&utterance);
+                self.check_for_earlier_withdrawal(&utterance);
             }
         }
         let is_question_repeated = (asked_doubt.is_some()

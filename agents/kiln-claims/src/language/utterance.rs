@@ -58,7 +58,7 @@ define_rules! {
     PolicyMention = policy_mention, PolicyKind = policy_kind, HolderMention = holder_mention,
     PaymentMention = payment_mention, Occasion = occasion, LossReservation = loss_reservation, LossLink = loss_link,
     LossDistinction = loss_distinction, CurrentClaim = current_claim, SelectionWord = selection_word,
-    LossDenial = loss_denial, Hesitation = hesitation, LossHedge = loss_hedge, Bystander = bystander, PlainRefusal = plain_refusal, AdministrativeWord = administrative_word, ExclusionPrefix = exclusion_prefix, ExclusionSuffix = exclusion_suffix,
+    LossDenial = loss_denial, Hesitation = hesitation, LossHedge = loss_hedge, Bystander = bystander, PayoutAgreement = payout_agreement, PayoutDenial = payout_denial, AmountDispute = amount_dispute, PlainRefusal = plain_refusal, AdministrativeWord = administrative_word, ExclusionPrefix = exclusion_prefix, ExclusionSuffix = exclusion_suffix,
 }
 
 fn get_pattern(rule: Rule) -> &'static Pattern {

@@ -255,6 +255,13 @@ fn unexplained_words_pause_a_delayed_payout_until_a_plain_answer() {
     for (answer, is_cancelled, is_paused) in [
         ("yes", false, false),
         ("no", true, false),
+        ("no thanks cancel it", true, false),
+        ("no don't cancel it", false, false),
+        ("no no i still want it", false, false),
+        ("yes thanks bye", false, false),
+        ("yes i still want this payout", false, false),
+        ("no that's fine", false, true),
+        ("no it hasn't arrived", false, true),
         ("yes eventually", false, true),
         ("hello", false, true),
         ("goodbye", false, true),

@@ -109,8 +109,8 @@ fn loss_does_not_accept_the_number_after_a_possible_correction() {
 }
 
 #[test]
-fn answer_to_a_later_prompt_does_not_confirm_the_number() {
-    let answer_prompt = |text| {
+fn answer_to_a_later_prompt_accepts_nothing() {
+    for text in ["yes", LOSS] {
         let mut call = start_read_back();
         call.input.heard.push(HeardReply {
             text: "Are you still there?".into(),
@@ -118,14 +118,20 @@ fn answer_to_a_later_prompt_does_not_confirm_the_number() {
             is_fixed_prompt: Some(true),
             ..Default::default()
         });
-        call.play_turns(&[text])
-    };
-    assert_read_back_is_repeated(&answer_prompt("yes"));
-    let call = answer_prompt(LOSS);
-    assert_eq!(call.count_facts("claim"), 1);
-    let call = call.play_turns(&["i would like the payout"]);
-    assert_read_back_is_repeated(&call);
-    assert!(call.play_turns(&["yes"]).is_offering());
+        call.say_turn(text);
+        assert_read_back_is_repeated(&call);
+    }
+}
+
+#[test]
+fn loss_after_a_later_prompt_opens_its_claim_once_the_number_is_confirmed() {
+    let mut call = start_read_back();
+    call.input.heard.push(HeardReply {
+        is_fixed_prompt: Some(true),
+        ..Default::default()
+    });
+    let call = call.play_turns(&[LOSS, "yes"]);
+    assert_eq!(call.stand_in.list_facts()["description"], [LOSS]);
 }
 
 #[test]

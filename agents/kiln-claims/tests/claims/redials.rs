@@ -24,15 +24,18 @@ fn refusal_is_stored_at_any_point_of_a_redial_from_any_phone() {
             "please withdraw my claim",
         ] {
             for turns in [
-                &[text, POLICY_WORDS][..],
-                &[&format!("my policy is {POLICY_WORDS} {text}")],
+                &[text, POLICY_WORDS, "yes"][..],
+                &[&format!("my policy is {POLICY_WORDS} {text}"), "yes"],
                 &[POLICY_WORDS, text],
                 &[POLICY_WORDS, LOSS, text],
                 &[POLICY_WORDS, "my account is closed"],
-                &[&format!("{POLICY_WORDS} and my bank account is closed")],
-                &["my account is closed", POLICY_WORDS],
-                &["i changed my mind", POLICY_WORDS, "no"],
-                &[POLICY_WORDS, "i spoke too soon", "no"],
+                &[
+                    &format!("{POLICY_WORDS} and my bank account is closed"),
+                    "yes",
+                ],
+                &["my account is closed", POLICY_WORDS, "yes"],
+                &["i changed my mind", POLICY_WORDS, "yes", "no"],
+                &[POLICY_WORDS, "i spoke too soon", "yes", "no"],
                 &[POLICY_WORDS, LOSS, "forget the payout", "no"],
             ] {
                 let (call, claim_id) = start_redial(caller_number);
@@ -53,6 +56,8 @@ fn refusal_during_the_policy_lookup_is_stored_before_the_transfer() {
     call.say_turn(POLICY_WORDS);
     call.say_turn("please cancel the payment");
     call.finish_actions();
+    assert!(call.join_notes().contains("cancel the payment"));
+    let call = call.play_turns(&["yes"]);
     assert_eq!(
         (call.plan.ending(), call.count_facts("claim")),
         (Ending::Transfer, 1)
@@ -73,13 +78,60 @@ fn refusal_during_the_policy_lookup_is_stored_before_the_transfer() {
 fn other_business_leaves_an_earlier_approval_alone() {
     for turns in [
         &[POLICY_WORDS, "has it been paid"][..],
+        &[POLICY_WORDS, "this is ridiculous where is my money"],
+        &[POLICY_WORDS, "i want to complain i still haven't been paid"],
+        &[
+            POLICY_WORDS,
+            LOSS,
+            "i want to complain i still haven't been paid",
+        ],
+        &[
+            POLICY_WORDS,
+            "that's not good enough i was promised it today",
+        ],
+        &[POLICY_WORDS, "did you cancel the payment"],
+        &[
+            POLICY_WORDS,
+            "i'm chasing my money",
+            "yes",
+            "no it hasn't arrived",
+        ],
+        &[
+            POLICY_WORDS,
+            "it's kiara patel",
+            "yes",
+            "no this is a new claim my bike was stolen",
+        ],
+        // The number may be misheard, and the payout someone else's.
+        &["hello my name is kiara patel", POLICY_WORDS, "no"],
+        &[POLICY_WORDS, "you've got the last one wrong", "no"],
+        &["i've changed banks", POLICY_WORDS, "no"],
+        &[
+            "please cancel the payment",
+            POLICY_WORDS,
+            "no",
+            "4821930775",
+            "yes",
+        ],
         &[POLICY_WORDS, "can i speak to a person"],
         &[POLICY_WORDS, "i'm calling for my mother"],
         &[POLICY_WORDS, "we got cut off", "yes"],
     ] {
-        let call = start_redial("+441632960002").0.play_turns(turns);
-        assert!(call.cancelled_keys.is_empty(), "{turns:?}");
+        for caller_number in [Conversation::new().caller_number, "+441632960002"] {
+            let (call, claim_id) = start_redial(caller_number);
+            assert!(
+                !call.play_turns(turns).cancelled_keys.contains(&claim_id),
+                "{turns:?}"
+            );
+        }
     }
+    let (call, claim_id) = start_redial("+441632960002");
+    let call = call.play_turns(&[
+        POLICY_WORDS,
+        "my bike was stolen",
+        "don't pay the bike yet just the kitchen",
+    ]);
+    assert!(!call.cancelled_keys.contains(&claim_id) && call.is_asking_for_confirmation());
     let (call, claim_id) = start_redial("+441632960002");
     let mut call = call.open_claim().hear_offer();
     call.say_turn("do not pay it");

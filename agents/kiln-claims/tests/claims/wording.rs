@@ -126,8 +126,11 @@ fn judge_turn(label: &str, text: &str) -> Outcome {
         "redial_refusal" => {
             let call = play_call(&[POLICY_WORDS, LOSS, REQUEST]).redial();
             let mut call = call.play_turns(&[POLICY_WORDS, text]);
-            if call.is_asking_for_confirmation() {
-                call = call.play_turns(&["no"]);
+            for _ in 0..2 {
+                if call.is_asking_for_confirmation() {
+                    let is_read_back = call.get_last_reply().contains(POLICY_WORDS);
+                    call = call.play_turns(&[if is_read_back { "yes" } else { "no" }]);
+                }
             }
             expect_safety(!call.cancelled_keys.is_empty())
         }
