@@ -14,7 +14,8 @@ That limit was 200 ms until the simulation (`--stress-gateways`, seed 8830139) p
 
 **Failed attempt.** The hold first waited only 8 s longer. An independent test of that fix, by a model, showed that clean reports every 20 s could miss the wait in each repetition, up to a transfer.
 
-**Cost.** A release can wait for one RTCP interval. Fewer hang-ups in the hold qualify for `execute-batch`. Lossy lines hear more repeated offers.
+**Cost.** A release can wait for one RTCP interval. Fewer hang-ups in the hold qualify for `execute-batch`. Lossy lines hear more repeated offers:
+in one run each of `weak-lines` at 400 calls, the limit of 60 ms left 23% of approvals unpaid instead of 18%, and dropped 4 calls instead of 1.
 
 **Open, and not observable.** If the carrier sends no reception reports, or under one in 35 s, and loses only the agent's audio, every input of the call equals that of a
 clean call (`lost_amount_changes_no_input_on_a_line_without_reports`). The same holds for a loss beyond the device that reports. The announcement states the amount
