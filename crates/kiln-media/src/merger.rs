@@ -29,6 +29,8 @@ const FEED_TIMEOUT: Duration = Duration::from_millis(300);
 const MATCH_TIMEOUT: Duration = FEED_TIMEOUT.saturating_mul(3);
 /// A new source, and any source after a takeover, is compared with this many logged frames.
 const OVERLAP_FRAME_COUNT: u32 = 50;
+/// A loss of this length (60 ms) could hide a word.
+const MIN_WORD_FRAME_COUNT: u32 = 3;
 /// Sources count silence differently. A larger change of their offset is logged.
 const MAX_DRIFT_FRAME_COUNT: u32 = OVERLAP_FRAME_COUNT / 2;
 /// The most frames that a client retains, and so the most that can be pending or be compared.
@@ -835,13 +837,19 @@ impl Merger {
             if !other.is_aligned() || other.position != input.position {
                 continue;
             }
-            let mut is_in_step = false;
+            let (mut is_in_step, mut run_length) = (false, 0);
             for (own, copy) in input.pending.iter_mut().zip(&other.pending).rev() {
                 if !own.frame.has_flag(CallerFrame::LOST) {
                     is_in_step = own.digest.is_some() && own.digest == copy.digest;
+                    run_length = 0;
                 } else if is_in_step && copy.frame.flags == 0 {
                     own.frame.audio = copy.frame.audio;
                     own.frame.flags &= !CallerFrame::LOST;
+                    run_length += 1;
+                    // No copy repairs what the same fault may have cost the agent's audio.
+                    if run_length == MIN_WORD_FRAME_COUNT && !input.is_redundant {
+                        own.frame.flags |= CallerFrame::PLAYOUT_LOSS;
+                    }
                     // Alone, the bit of `CLIENT_LOSS` would pass for a report.
                     if own.frame.has_playout_report() {
                         own.frame.flags &= !CallerFrame::CLIENT_LOSS;

@@ -24,6 +24,7 @@ fn describe_frames(frames: &[CallerFrame]) -> String {
         CallerFrame::SUPPRESSED => '.',
         CallerFrame::LOST => '_',
         CallerFrame::ON_HOLD => '~',
+        CallerFrame::PLAYOUT_LOSS => frame.audio[0].to_ascii_uppercase().into(),
         CallerFrame::REVEALS_LOSS => '!',
         CallerFrame::CONFIRMS_SILENCE => '+',
         _ if frame.keypad != 0 => frame.keypad.into(),
@@ -237,6 +238,15 @@ fn copy_repairs_a_loss_in_time_or_late() {
             harness.assert_log("a__d", &[(1, "bc")]);
         }
     }
+}
+
+#[test]
+fn repaired_loss_of_a_word_still_reports_a_playout_loss() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "abcde");
+    harness.deliver(0, "___e");
+    harness.assert_log("aBcde", &[]);
 }
 
 #[test]
