@@ -143,6 +143,7 @@ impl Gateway {
 
     /// Handles a command other than `AttachStream` and `ConfigureRtp`, which need the driver's sockets.
     pub fn handle_command(&mut self, now: Timestamp, leg_id: LegId, command: Command) {
+        self.carrier_silence.has_input |= matches!(command, Command::PressKey(_));
         match (command, self.find_call(leg_id)) {
             (Command::Start(source, events), _) => self.start_call(now, leg_id, source, events),
             (command, Some(index)) => self.update_call(index, |call, context| {

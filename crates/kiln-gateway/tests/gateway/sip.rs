@@ -795,6 +795,20 @@ fn info_key_that_misses_the_reorder_timeout_is_a_gap() {
 }
 
 #[test]
+fn info_key_shows_that_the_gateway_hears_the_carrier() {
+    let mut cluster = Cluster::start();
+    let mut carrier = Carrier::new(cluster.start_gateway().sip_address);
+    carrier.send_invite("sendrecv");
+    carrier.rewrite_message = |message| {
+        message
+            .replace("application/sdp", "application/dtmf")
+            .into_bytes()
+    };
+    carrier.send_request("INFO", "", "1");
+    cluster.wait_for_controller(|state| state.carrier_verdicts.contains(&Some(true)));
+}
+
+#[test]
 fn multipart_answer_completes_an_adoption() {
     let mut cluster = Cluster::start();
     let gateways = [(); 2].map(|()| cluster.start_gateway());

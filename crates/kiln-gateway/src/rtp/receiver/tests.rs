@@ -1074,3 +1074,17 @@ fn press_excuses_only_a_short_jump_of_a_continuous_source() {
         assert_eq!(line.take_summary().contains('_'), expects_loss);
     }
 }
+
+#[test]
+#[should_panic(expected = "the adopter logged the stall as silence")]
+fn known_issue_stall_in_speech_is_silence_after_a_move_on_a_suppressing_trunk() {
+    let mut line = Line::new();
+    line.send_packet(PCMU, 0, 0, &[b'0'; 160]);
+    line.receiver = RtpReceiver::new(true);
+    line.receiver.configure(line.now, [None, None], true);
+    line.advance_ms(1500);
+    assert!(
+        !line.take_summary().contains('.'),
+        "the adopter logged the stall as silence"
+    );
+}

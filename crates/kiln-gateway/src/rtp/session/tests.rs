@@ -581,3 +581,28 @@ fn hold_audio_that_lasts_until_a_slow_answer_is_neither_speech_nor_a_gap() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the stranger was logged")]
+fn known_issue_other_port_is_heard_until_the_negotiated_address_sends() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(20, &[(SAME_HOST_STRANGER, 66)]);
+    call.run_frames(20, &[(NEGOTIATED, 1)]);
+    assert_eq!(call.take_samples(), [1; 20], "the stranger was logged");
+}
+
+#[test]
+#[should_panic(expected = "the key was discarded")]
+fn known_issue_key_during_a_transfer_is_not_logged() {
+    let mut call = TestCall::new(build_parameters());
+    call.session.set_hold(call.now, true, &mut call.timeline);
+    call.session
+        .handle_info_key(call.now, b'5', &mut call.timeline);
+    call.run_frames(10, &[(NEGOTIATED, 1)]);
+    assert!(
+        call.timeline
+            .drain_frames()
+            .any(|frame| frame.keypad == b'5'),
+        "the key was discarded"
+    );
+}
