@@ -30,25 +30,26 @@ impl Merger {
         }
     }
 
-    /// Returns the position of `input` after the loss that its pending frames start with. A gateway
-    /// limits the placeholders of one loss, so the loss also covers the logged audio after them.
+    /// Returns the first position from that of `input` where the log can lack its pending audio. A gateway
+    /// limits the placeholders of one loss, so a loss also covers the logged audio after them.
     fn find_loss_end(&self, input: &Input) -> u32 {
         let lost_count = (input.pending.iter())
             .take_while(|pending| pending.digest.is_none())
             .filter(|pending| pending.frame.has_flag(CallerFrame::LOST))
             .count() as u32;
-        if lost_count == 0 {
+        let has_audio = |index: u32| {
+            (self.anchors)
+                .binary_search_by_key(&index, |anchor| anchor.index)
+                .is_ok()
+        };
+        if lost_count == 0 && input.position > input.cursor && !has_audio(input.position - 1) {
             return input.position;
         }
         let end_index = self
             .find_next_gap(input.position)
             .unwrap_or(self.mark.frame_count);
         (input.position + lost_count..end_index)
-            .find(|index| {
-                (self.anchors)
-                    .binary_search_by_key(index, |anchor| anchor.index)
-                    .is_err()
-            })
+            .find(|index| !has_audio(*index))
             .unwrap_or(end_index)
     }
 
@@ -92,8 +93,11 @@ impl Merger {
             let gap_index =
                 self.find_next_gap(input.estimate_position().max(input.min_late_position));
             self.inputs[index].position = gap_index.unwrap_or(self.mark.frame_count);
-        } else if self.is_superseded(input) {
+        } else {
+            let was_continuous = self.is_continuous(input) || self.is_superseded(input);
             self.inputs[index].position = self.find_loss_end(input);
+            // The input can now feed the log, although these frames and its loss are not in line.
+            self.has_unlogged_loss |= !was_continuous && self.is_continuous(&self.inputs[index]);
         }
         self.log_late_frames(index, self.inputs[index].pending.len(), effects);
         let input = &mut self.inputs[index];

@@ -905,3 +905,17 @@ fn copys_audio_before_the_first_logged_frame_is_late() {
     let expected = [(0, "ab".to_owned())];
     assert_eq!(harness.late, expected, "the copy's first frames are lost");
 }
+
+#[test]
+fn late_audio_is_never_positioned_between_two_consecutive_logged_frames() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "abcde");
+    harness.wait(300);
+    harness.deliver(0, "_g");
+    harness.merger.set_delivering(0, false);
+    harness.wait(900);
+    harness.deliver(0, "h");
+    harness.wait(300);
+    harness.assert_log("a/bcde/!", &[(5, "g")]);
+}
