@@ -18,7 +18,11 @@ programs kept busy. "Before" is a release build and "after" a debug build, so th
 | `starved-gateways`, 0.4 | 391, 234 | 0.94%, 0.09% |
 | `starved-controllers`, 0.2 | 554, 207 | 2.6%, 0% |
 
-Admission cannot help when the CPU goes after the calls are admitted. `busy-gateways` with 919 calls stuttered in 63% of the fault's turns.
+Later runs on five cores that were set aside did not confirm the gain for controllers: 12% and 5.3% stutter, with 204 and 322 calls.
+The cause is not known. There, gateways had 0.5% with 192 calls, and workers at 0.15 had 0% and a p90 of 643 ms with 555.
+
+Admission cannot help when the CPU goes after the calls are admitted. `busy-gateways` with 1,400 calls (seed 6102) leaves the gateways about a
+quarter of the CPU that they use. The check found no lost frame, but 782 callers hung up after dead air.
 
 **Test.** `late_nodes_on_a_small_share_of_a_core_keep_their_headroom`, `calls_do_not_creep_past_the_limit_when_the_utilization_dips`,
 `surge_rings_only_at_a_gateway_that_has_been_quiet`, `machine_that_is_rated_too_high_is_not_filled`.

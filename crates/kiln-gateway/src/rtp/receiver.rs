@@ -216,6 +216,13 @@ impl RtpReceiver {
         (self.depacketizer.hold_sound.as_ref()).is_some_and(|sound| sound.has_sound)
     }
 
+    /// See [`HoldSound::record_answer`].
+    pub fn record_hold_answer(&mut self, offered_at: Timestamp, now: Timestamp) {
+        if let Some(sound) = &mut self.depacketizer.hold_sound {
+            sound.record_answer(offered_at, now);
+        }
+    }
+
     pub fn handle_address_change(&mut self) {
         if let Some(sound) = &mut self.depacketizer.hold_sound {
             sound.has_sound = false;

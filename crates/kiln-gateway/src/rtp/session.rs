@@ -334,7 +334,10 @@ impl RtpSession {
         let ends_hold = timeline.is_on_hold() && !is_on_hold;
         if ends_hold && self.receiver.has_hold_sound() && !self.is_move_pending() {
             // The carrier may play its hold audio until it answers.
+            let offered_at = (self.early_packets.iter().flatten().next())
+                .map_or(now, |packet| packet.received_at);
             self.release_early_packets(timeline);
+            self.receiver.record_hold_answer(offered_at, now);
         }
         self.receiver.set_hold(now, is_on_hold, timeline);
         if ends_hold && let Some(packet) = self.early_packets.iter().flatten().next() {

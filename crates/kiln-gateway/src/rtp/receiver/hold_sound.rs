@@ -8,6 +8,8 @@ use kiln_protocol::Timestamp;
 const MIN_PAUSE: Duration = Duration::from_millis(100);
 /// How much later than its media a re-INVITE may arrive. This covers two retransmissions.
 const MAX_SIGNALLING_DELAY: Duration = Duration::from_millis(1600);
+/// T1 of RFC 3261, less an allowance for jitter.
+const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
 
 /// The sound in one hold's discarded audio.
 pub(super) struct HoldSound {
@@ -29,6 +31,14 @@ impl HoldSound {
     pub fn record_sound(&mut self, now: Timestamp) {
         self.has_sound = true;
         if now - std::mem::replace(&mut self.last_sound_at, now) >= MIN_PAUSE {
+            self.last_onset_at = Some(now);
+        }
+    }
+
+    /// Records that the answer that ends the hold was awaited from `offered_at` until `now`. If that
+    /// allows for a lost ACK, the caller may have followed the music without a pause.
+    pub fn record_answer(&mut self, offered_at: Timestamp, now: Timestamp) {
+        if now - offered_at >= MIN_RETRANSMISSION_DELAY && self.last_sound_at > offered_at {
             self.last_onset_at = Some(now);
         }
     }

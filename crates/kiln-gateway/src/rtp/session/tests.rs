@@ -558,28 +558,38 @@ fn sound_that_starts_just_before_the_end_of_a_hold_is_a_gap() {
     }
 }
 
+/// Ends a hold of `hold_sample` by an answer that follows `frame_count` frames of `sample`.
+/// Returns whether a sound was logged, and whether a gap was.
+fn answer_late(hold_sample: u8, sample: u8, frame_count: usize) -> (bool, bool) {
+    let mut call = TestCall::new(build_parameters());
+    call.apply_parameters(build_parameters_for(NEGOTIATED, true));
+    call.run_frames(100, &[(NEGOTIATED, hold_sample)]);
+    call.apply_parameters(RtpParameters {
+        is_answer_pending: true,
+        ..build_parameters_for(NEGOTIATED, true)
+    });
+    call.run_frames(frame_count, &[(NEGOTIATED, sample)]);
+    call.apply_parameters(build_parameters());
+    call.run_frames(5, &[(NEGOTIATED, 0xFF)]);
+    let frames = Vec::from_iter(call.timeline.drain_frames());
+    let loss_flags = CallerFrame::LOST | CallerFrame::REVEALS_LOSS;
+    (
+        frames.iter().any(|frame| frame.audio[0] != 0xFF),
+        frames.iter().any(|frame| frame.flags & loss_flags != 0),
+    )
+}
+
 #[test]
-fn hold_audio_that_lasts_until_a_slow_answer_is_neither_speech_nor_a_gap() {
-    for hold_sample in [2, 0xFF] {
-        let mut call = TestCall::new(build_parameters());
-        call.apply_parameters(build_parameters_for(NEGOTIATED, true));
-        call.run_frames(100, &[(NEGOTIATED, hold_sample)]);
-        call.apply_parameters(RtpParameters {
-            is_answer_pending: true,
-            ..build_parameters_for(NEGOTIATED, true)
-        });
-        call.run_frames(50, &[(NEGOTIATED, hold_sample)]);
-        call.apply_parameters(build_parameters());
-        call.run_frames(5, &[(NEGOTIATED, 0xFF)]);
-        for frame in call.timeline.drain_frames() {
-            let loss_flags = frame.flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
-            assert_eq!(
-                (frame.audio[0], loss_flags),
-                (0xFF, 0),
-                "hold_sample {hold_sample}"
-            );
-        }
-    }
+fn hold_audio_before_an_answer_is_no_speech_and_is_a_gap_if_the_ack_may_have_been_lost() {
+    assert_eq!(answer_late(0xFF, 0xFF, 50), (false, false));
+    assert_eq!(answer_late(2, 2, 10), (false, false));
+    assert_eq!(answer_late(2, 1, 25), (false, true));
+}
+
+#[test]
+#[should_panic(expected = "the announcement was logged")]
+fn known_issue_announcement_that_starts_before_the_answer_ending_a_silent_hold_is_speech() {
+    assert!(!answer_late(0xFF, 2, 100).0, "the announcement was logged");
 }
 
 #[test]
