@@ -39,7 +39,7 @@ pub struct KinrossAgent;
 impl Agent for KinrossAgent {
     type State = State;
 
-    /// Release 0.2.0 is version 0. Its states need no migration, but it cannot read the newer ones.
+    /// Release 0.2.0 is version 0. Its states parse unchanged, but it cannot read the newer ones.
     const VERSION: u32 = 2;
 
     fn prompts(&self) -> Prompts {
@@ -50,6 +50,7 @@ impl Agent for KinrossAgent {
     }
 
     fn build_reply(&self, state: &mut State, input: &StepInput) -> Reply {
+        state.restore_claim_order();
         let mut step = Step {
             previous_digit_count: state.partial_digits.len(),
             state,

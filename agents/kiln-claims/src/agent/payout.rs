@@ -5,6 +5,7 @@ use kiln_agent::{Action, ActionResult, ActionStatus, Consent, Ending, Template};
 use super::state::{Notice, Payout, State, Topic, push_unique};
 use super::{Closing, Step, build_action};
 use crate::api::{Claim, NoteKind, Operation, Payment};
+use crate::language::loss::{count_shared_subjects, have_different_causes};
 use crate::language::{Rule, Utterance};
 
 pub(super) const NOT_PAID: &str = "The offer has not been paid on this call.";
@@ -103,6 +104,13 @@ impl Step<'_> {
     /// Cancels the payout that `utterance` names, or else the current claim's. Unless it names one
     /// for certain, it cancels every unsent payout.
     pub(super) fn apply_payout_refusal(&mut self, utterance: &Utterance) {
+        let names_unclaimed_loss = self.state.get_claim().is_some_and(|claim| {
+            have_different_causes(&claim.description, &self.state.description)
+                && count_shared_subjects(utterance, &self.state.description) > 0
+        });
+        if names_unclaimed_loss && self.may_mean_earlier_payout() {
+            return self.state.may_have_withdrawn = true;
+        }
         let has_unsent_payout = self.has_unsent_payout();
         self.state.is_offer_due = false;
         if has_unsent_payout {

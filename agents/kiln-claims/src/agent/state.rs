@@ -141,6 +141,18 @@ pub struct State {
 }
 
 impl State {
+    /// Release 0.2.0 stored no `claim_ids`. Its `other_claims` have their order, unless the caller went back to one.
+    pub(super) fn restore_claim_order(&mut self) {
+        if self.claim_ids.is_empty() && !self.other_claims.is_empty() {
+            self.claim_ids = self
+                .iter_claims()
+                .map(|(claim, _)| claim.claim_id.clone())
+                .collect();
+            self.claim_ids.reverse();
+            self.has_several_losses = true;
+        }
+    }
+
     pub(super) fn is_awaiting_result(&self) -> bool {
         self.is_awaiting_payout()
             || match self.phase {

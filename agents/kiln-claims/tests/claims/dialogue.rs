@@ -377,3 +377,24 @@ fn misrecognized_correction_discards_the_policy_that_was_read_back() {
         assert!(!call.say_turn("my kitchen flooded").is_awaiting_result);
     }
 }
+
+#[test]
+fn state_of_release_0_2_0_gets_the_order_of_its_claims() {
+    for (text, claim_index) in [
+        ("the payout for the first claim", 0),
+        ("the payout for the second claim", 1),
+    ] {
+        let mut call = Conversation::new()
+            .open_claim()
+            .play_turns(&["my bike was stolen", "yes"]);
+        let mut state: serde_json::Value = serde_json::from_str(&call.plan.next_state).unwrap();
+        state.as_object_mut().unwrap().remove("claim_ids").unwrap();
+        call.plan.next_state = state.to_string();
+        let call = call.play_turns(&[text]);
+        assert!(call.is_offering(), "{text}");
+        assert_eq!(
+            call.plan.labels["claim"],
+            call.stand_in.list_facts()["claim"][claim_index]
+        );
+    }
+}

@@ -160,3 +160,14 @@ fn delayed_refusal_that_a_release_overtakes_is_noted() {
     call.report_status(ActionStatus::Duplicate);
     assert!(call.join_notes().contains("had already been sent"));
 }
+
+#[test]
+fn refusal_for_a_loss_without_a_claim_asks_about_the_earlier_one() {
+    let (call, _) = start_redial(Conversation::new().caller_number);
+    let call = call.play_turns(&[
+        POLICY_WORDS,
+        "my bike was stolen",
+        "don't pay the bike yet just the kitchen",
+    ]);
+    assert!(call.cancelled_keys.is_empty() && call.is_asking_for_confirmation());
+}
