@@ -37,6 +37,9 @@ instead of 750, and a new test fails a gateway just after its spares start.
 - The test of an abandoned redirect failed 16 of 60 runs with its former exact source number. The abandoned request can
   use up a number, which no caller notices. The test asserts that the first stream still plays.
 
+A review by a third model found two cases that the first version of the late-word rule accepted and the old one did not: a hang-up
+right after a late transcript, and a late reason for a refusal. Both have tests in `late_input.rs`.
+
 ## Found as strict
 
 | Change | Why |
@@ -54,6 +57,7 @@ instead of 750, and a new test fails a gateway just after its spares start.
 
 ## Still weaker
 
+- CI's benchmarks judge violations and dropped calls from the report. They accept inconclusive findings and keep their own limits for progress.
 - A client leaves a controller after 1.4 s of late audio at most, where its test once required 440 ms. The fence discards
   that audio, so the cost is silence.
 - The `power` faults cannot show a missing directory sync, because any sync on ext4 commits earlier directory changes.

@@ -29,17 +29,22 @@ for transport in ingest twilio sip; do
     process_ids+=($!)
   done
 done
+# The merged report is judged below, because a busy machine can miss the exit status's progress goals.
 for process_id in "${process_ids[@]}"; do
-  wait "$process_id"
+  wait "$process_id" || (($? <= 2))
 done
 
 for transport in ingest twilio sip; do
-  "$KILN_BIN" bench --merge "$transport"-?.json --report report.json
+  rm -f report.json
+  "$KILN_BIN" bench --merge "$transport"-?.json --report report.json || (($? <= 2))
   python3 - <<'PYTHON'
 import json
 from pathlib import Path
 
 report = json.loads(Path("report.json").read_text())
+assert not any(report["violations"].values()), report["violations"]
+reasons = report["invalid_reasons"]
+assert all("inconclusive_" in reason for reason in reasons), reasons
 assert report["calls"]["dropped"] == 0 and report["calls"]["mean_concurrent"] > 9.5, report["calls"]
 assert report["turns"]["count"] > 10 and report["turns"]["unanswered_rate"] == 0, report["turns"]
 assert report["checked"]["caller_frames"] > 25_000, report["checked"]

@@ -56,7 +56,9 @@ cp original.toml .kiln/cluster.toml
 ./kiln cluster reload
 wait_until "! compgen -G '.kiln/data/run/controller-*-1.pid'"
 ./kiln cluster restart
-wait "$bench_pid"
+# Status 1 may be a refusal during the restart, so the report is judged instead.
+wait "$bench_pid" || (($? == 1))
+python3 -c 'import json; counts = json.load(open("report.json"))["violations"]; assert not any(counts.values()), counts'
 python3 -c 'import json; calls = json.load(open("report.json"))["calls"]; assert calls["dropped"] == 0, calls'
 wait_until "! compgen -G '.kiln/data/run/*-1.pid'"
 

@@ -3,6 +3,7 @@
 import collections
 from collections.abc import Iterator
 
+import record_pb2
 from check_consent import WITHDRAWAL_INTENTS
 from check_keypad import MAX_LEAD_FRAME_COUNT, match_logged_keys
 from history import Call, History, SpokenWord
@@ -101,14 +102,20 @@ def has_heard_request(call: Call, word: SpokenWord) -> bool:
     played = (f.word for f in call.played if f.latest_us > call.sent[word.first_frame].sent_us)
     text = " ".join(frame.text for frame in played if frame.position == frame.length - 1).lower()
     phrases = [*LOSS_NOTICES, QUESTIONS.get(word.intent)]
-    if word.intent in WITHDRAWAL_INTENTS:
-        # The rest of the turn had the effect that the caller meant.
+    if word.intent in WITHDRAWAL_INTENTS and word.text != "account":
+        # The rest of the turn had the effect that the caller meant, and `word` gave no reason.
         phrases.append("has not been paid")
     return any(phrase and phrase.lower() in text for phrase in phrases)
 
 
 def has_continued_after(call: Call, record_index: int) -> bool:
-    """Return whether a later reply played to its end, and was answered or ended the call."""
+    """Return whether the agent later hung up, or a later reply was answered or ended the call."""
+    if any(
+        record["record_index"] > record_index
+        and record["reason"] == record_pb2.CLOSE_REASON_AGENT_HUNG_UP
+        for record in call.get_records("line_closed")
+    ):
+        return True
     last_words = {
         (step["turn"], step["step"], len(step["reply"].split()) - 1)
         for step in call.get_records("step_committed")

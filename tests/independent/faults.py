@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import itertools
 import random
 import shutil
 import signal
@@ -106,6 +107,7 @@ class FaultInjector:
         self.end_us = end_us
         self.planned_end_us = end_us.value
         self.is_stopped = False
+        self.reboot_flags = itertools.cycle((True, False))
         self.faults: list[Fault] = []
         self.node_locks = {node: threading.Lock() for node in cluster.nodes}
         # Kiln assumes that at most one replica of a group has lost synced data at a time.
@@ -216,8 +218,13 @@ class FaultInjector:
         if action == "drain":
             # A node that another fault has just restarted has no SIGTERM handler yet.
             time.sleep(0.5)
+        # Every other kill, from the first, is a reboot, after which a replica needs its peers.
+        memory_paths = self.cluster.list_shared_memory(nodes) if action == "kill" else []
         for node in nodes:
             (self.cluster.drain_node if action == "drain" else self.cluster.kill_node)(node)
+        if len(memory_paths) > 0 and next(self.reboot_flags):
+            for path in memory_paths:
+                path.unlink(missing_ok=True)
         if action in ("wipe_disk", "rollback_disk"):
             shutil.rmtree(disk)
         if action == "rollback_disk":

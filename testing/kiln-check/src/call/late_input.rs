@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kiln_claims::{PayoutStatement, Question, classify_reply};
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{ConsentStep, ConsentStepKind, StepCommitted};
+use kiln_protocol::record::{CloseReason, ConsentStep, ConsentStepKind, StepCommitted};
 
 use super::CallCheck;
 use crate::findings::Exemption;
@@ -12,6 +12,8 @@ use crate::observation::HeardRun;
 
 /// Each tells the caller that the agent lacks some words.
 const LOSS_NOTICES: [&str; 3] = ["say that again", "line broke up", "I missed that"];
+/// These say nothing in a withdrawal but that the caller withdraws.
+const REFUSAL_WORDS: [&str; 7] = ["no", "not", "wait", "don't", "pay", "it", "that"];
 
 impl CallCheck<'_> {
     /// Judges the input at `frames`, which is in the late transcript at `record_index`. Returns
@@ -21,10 +23,14 @@ impl CallCheck<'_> {
         frames: Range<u32>,
         record_index: usize,
     ) -> Option<Exemption> {
-        if self.has_heard_request(frames) {
+        if self.has_heard_request(frames.clone()) {
             Some(Exemption::WordsInLateTranscripts)
         } else {
-            (!self.has_continued_after(record_index)).then_some(Exemption::LateWordsAtCallEnd)
+            let next_question =
+                (self.iter_runs_after(frames.end)).find_map(|run| self.find_question(run));
+            (next_question != Some(Question::AnythingElse)
+                && !self.has_continued_after(record_index))
+            .then_some(Exemption::LateWordsAtCallEnd)
         }
     }
 
@@ -39,7 +45,9 @@ impl CallCheck<'_> {
         let is_refusal = answered_question == Some(Question::Approval)
             && (self.observation.decisions.iter())
                 .rfind(|decision| decision.first_frame <= frames.start)
-                .is_none_or(|decision| !decision.is_approval);
+                .is_some_and(|decision| !decision.is_approval)
+            && (self.observation.spoken_words.iter())
+                .any(|word| word.frames == frames && REFUSAL_WORDS.contains(&word.text.as_str()));
         let mut text = String::new();
         let mut later_runs = self
             .iter_runs_after(frames.end)
@@ -69,21 +77,22 @@ impl CallCheck<'_> {
         }
     }
 
-    /// Returns whether the caller heard the end of a reply that was committed after `record_index`,
-    /// and either answered it, or it was the agent's farewell.
+    /// Returns whether, after `record_index`, the agent hung up, or committed a reply that the caller
+    /// heard to its end and that was answered or closed the subject.
     fn has_continued_after(&self, record_index: usize) -> bool {
         let observation = self.observation;
         self.iter_record_kinds().skip(record_index).any(|kind| {
             let Kind::StepCommitted(step) = kind else {
-                return false;
+                return matches!(kind, Kind::LineClosed(closed) if closed.reason() == CloseReason::AgentHungUp);
             };
+            let reply = classify_reply(&step.reply);
             let word_count = step.reply.split_whitespace().count();
             (observation.heard_runs.iter())
                 .filter(|run| is_part_of_step(run, step))
                 .filter(|run| usize::from(run.first.word_index) + 1 == word_count)
                 .any(|run| {
                     observation.count_frames_by(run.last_arrival) <= observation.last_turn_frame
-                        || classify_reply(&step.reply).is_call_ending
+                        || reply.is_call_ending || reply.question == Some(Question::AnythingElse)
                 })
         })
     }

@@ -4,7 +4,8 @@ use kiln_check::ViolationKey::WordsLost;
 use kiln_check::{CallObservation, Exemption, GatewayFaultKind, Transport, WordKind};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{
-    LateFrames, LateTranscript, LegStarted, SourceStarted, StepCommitted, Word,
+    CloseReason, LateFrames, LateTranscript, LegStarted, LineClosed, SourceStarted, StepCommitted,
+    Word,
 };
 use zerocopy::IntoBytes;
 
@@ -75,7 +76,11 @@ fn late_input_needs_a_request_that_the_caller_heard() {
 
 #[test]
 fn agent_must_not_end_the_call_without_a_request_for_late_words() {
-    for (reply, expected) in [("What happened?", None), ("Goodbye.", Some(WordsLost))] {
+    for (reply, expected) in [
+        ("What happened?", None),
+        ("Goodbye.", Some(WordsLost)),
+        ("Anything else?", Some(WordsLost)),
+    ] {
         assert_key_on(Transport::Carrier, expected, |history| {
             history.spoken_words.push(("late", 810, WordKind::Speech));
             add_late_input(history, "late", reply);
@@ -112,5 +117,39 @@ fn copy_may_lack_a_key_only_on_twilio_and_if_the_main_gateway_died() {
         });
         let count = report.excused.get_count(Exemption::KeysMissingFromCopy);
         assert_eq!(count, u64::from(expected.is_none()));
+    }
+}
+
+#[test]
+fn agent_must_not_hang_up_on_late_words_that_follow_its_farewell() {
+    assert_key_on(Transport::Carrier, Some(WordsLost), |history| {
+        history.spoken_words.push(("late", 810, WordKind::Speech));
+        add_late_input(history, "late", "Goodbye.");
+        let record_count = history.records.len();
+        history.records.swap(record_count - 2, record_count - 1);
+        let reason = CloseReason::AgentHungUp.into();
+        history.add_record(FRAME_COUNT, Kind::LineClosed(LineClosed { reason }));
+        history.prepare_observation = |observation| observation.record_turn_start(850);
+    });
+}
+
+#[test]
+fn effective_withdrawal_excuses_only_its_own_late_words() {
+    for (text, withdrawal_frame, expected_count) in [
+        ("no", Some(810), 0),
+        ("closed", Some(810), 1),
+        ("no", None, 1),
+    ] {
+        let mut history = History::new(Transport::Carrier);
+        history.spoken_words.push((text, 810, WordKind::Speech));
+        history.withdrawal_frame = withdrawal_frame;
+        history.approval_frame = withdrawal_frame.and(history.approval_frame);
+        add_late_input(&mut history, text, "It has not been paid.");
+        history.prepare_observation = |observation| observation.record_turn_start(950);
+        assert_eq!(
+            history.build_report().violations.counts[&WordsLost],
+            expected_count,
+            "{text}"
+        );
     }
 }
