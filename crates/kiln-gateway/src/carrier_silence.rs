@@ -69,4 +69,12 @@ mod tests {
             assert_eq!(silence.check_interval(interval, total_weight), Some(true));
         }
     }
+
+    /// A stream that is not yet known to be continuous has the weight 1.
+    #[test]
+    #[should_panic(expected = "the cut is not detected within 10 s")]
+    fn known_issue_cut_from_the_carrier_is_detected_with_a_single_new_call() {
+        let result = CarrierSilence::default().check_interval(Duration::from_secs(10), 1);
+        assert_eq!(result, Some(false), "the cut is not detected within 10 s");
+    }
 }
