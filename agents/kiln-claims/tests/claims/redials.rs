@@ -25,6 +25,7 @@ fn refusal_is_stored_at_any_point_of_a_redial_from_any_phone() {
         ] {
             for turns in [
                 &[text, POLICY_WORDS, "yes"][..],
+                &[text, POLICY_WORDS, "yes thanks bye"],
                 &[&format!("my policy is {POLICY_WORDS} {text}"), "yes"],
                 &[POLICY_WORDS, text],
                 &[POLICY_WORDS, LOSS, text],
@@ -90,6 +91,16 @@ fn other_business_leaves_an_earlier_approval_alone() {
             "that's not good enough i was promised it today",
         ],
         &[POLICY_WORDS, "did you cancel the payment"],
+        &[POLICY_WORDS, "did the bank block the payment"],
+        &[POLICY_WORDS, "i do not accept this delay where is my money"],
+        &[
+            POLICY_WORDS,
+            "i want to complain about the settlement it still hasn't been paid",
+        ],
+        &[
+            POLICY_WORDS,
+            "i want to complain the amount still hasn't arrived",
+        ],
         &[
             POLICY_WORDS,
             "i'm chasing my money",
