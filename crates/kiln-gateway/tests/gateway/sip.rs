@@ -804,8 +804,14 @@ fn info_key_shows_that_the_gateway_hears_the_carrier() {
             .replace("application/sdp", "application/dtmf")
             .into_bytes()
     };
-    carrier.send_request("INFO", "", "1");
-    cluster.wait_for_controller(|state| state.carrier_verdicts.contains(&Some(true)));
+    // Reports sample the gateway's latest verdict, so they may skip a single one.
+    wait_until(|| {
+        carrier.send_request("INFO", "", "1");
+        cluster
+            .lock_controller()
+            .carrier_verdicts
+            .contains(&Some(true))
+    });
 }
 
 #[test]
