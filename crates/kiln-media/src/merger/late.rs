@@ -86,6 +86,11 @@ impl Merger {
         self.log_late_run(index, passed_count, None, effects);
     }
 
+    /// Only other audio shows that the samples of a copy differ. After a takeover, `content_end` may follow fillers.
+    fn has_audio_since_start(&self, index: usize) -> bool {
+        (self.anchors.back()).is_some_and(|anchor| anchor.index >= self.inputs[index].start.1)
+    }
+
     /// Resolves pending frames that the log has passed.
     pub(super) fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
         let input = &self.inputs[index];
@@ -100,10 +105,9 @@ impl Merger {
             self.has_unlogged_loss |= !was_continuous && self.is_continuous(&self.inputs[index]);
         }
         self.log_late_frames(index, self.inputs[index].pending.len(), effects);
+        let has_mismatch = self.has_audio_since_start(index);
         let input = &mut self.inputs[index];
         let is_behind_gap = input.is_aligned() && input.logged_offset.is_none();
-        // Only other audio, not a feed's fillers, shows that the samples of a copy differ.
-        let has_mismatch = self.content_end > input.start.1;
         if input.is_redundant && !self.is_closed && !is_behind_gap && has_mismatch {
             input.alignment = Alignment::Mismatched;
             let overlap_start = self.mark.frame_count.saturating_sub(OVERLAP_FRAME_COUNT);
@@ -157,13 +161,14 @@ impl Merger {
         effects: &mut Vec<Effect>,
     ) {
         let next_gap_index = gap_index.or(self.find_next_gap(self.inputs[index].position));
+        let has_mismatch = self.has_audio_since_start(index);
         let input = &mut self.inputs[index];
         // The log may have these frames of a copy in another encoding, or before its anchors.
         let is_unrelated = input.is_redundant
             && match input.alignment {
                 Alignment::Unknown => {
                     next_gap_index != Some(input.position)
-                        && self.content_end > input.start.1
+                        && has_mismatch
                         && (input.is_delivering || input.position < self.mark.frame_count)
                 }
                 Alignment::Aligned => false,

@@ -919,3 +919,22 @@ fn late_audio_is_never_positioned_between_two_consecutive_logged_frames() {
     harness.wait(300);
     harness.assert_log("a/bcde/!", &[(5, "g")]);
 }
+
+#[test]
+fn new_copys_audio_is_kept_after_a_takeover_while_the_feed_has_only_fillers() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a.");
+    harness.add_source(COPY);
+    harness.deliver(0, "..");
+    harness.restore_merger();
+    for source in [0, COPY] {
+        harness.merger.set_delivering(source, true);
+    }
+    harness.deliver(COPY, "bc");
+    for _ in 0..10 {
+        harness.deliver(0, ".");
+        harness.wait(100);
+    }
+    let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
+    assert_eq!(late, "bc");
+}
