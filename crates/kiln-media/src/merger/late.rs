@@ -6,7 +6,7 @@ use kiln_protocol::record::{LateFrames, LossEnded};
 use zerocopy::IntoBytes;
 
 use super::input::{Alignment, Input};
-use super::{Anchor, Merger, OVERLAP_FRAME_COUNT};
+use super::{Anchor, FEED_TIMEOUT, Merger, OVERLAP_FRAME_COUNT};
 use crate::Effect;
 
 /// The flags that say nothing about the caller's audio.
@@ -181,7 +181,8 @@ impl Merger {
         }
         let frames: Vec<CallerFrame> = (input.pending.drain(..frame_count))
             .filter(|pending| match pending.digest {
-                Some(_) => !is_unrelated,
+                // The log has no encoding of what arrived well after its last audio.
+                Some(_) => !is_unrelated || pending.arrived_at > self.content_at + FEED_TIMEOUT,
                 None => pending.frame.flags & !PLAYOUT_FLAGS == 0 && !input.is_redundant,
             })
             .map(|pending| pending.frame)

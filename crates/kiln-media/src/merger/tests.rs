@@ -938,3 +938,18 @@ fn new_copys_audio_is_kept_after_a_takeover_while_the_feed_has_only_fillers() {
     let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
     assert_eq!(late, "bc");
 }
+
+#[test]
+fn mismatched_copys_audio_is_kept_while_the_feed_has_only_fillers() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    for text in ["A", "BC"] {
+        harness.deliver(COPY, text);
+        for _ in 0..10 {
+            harness.deliver(0, ".");
+            harness.wait(100);
+        }
+    }
+    let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
+    assert_eq!(late, "BC");
+}
