@@ -14,6 +14,7 @@ use crate::api::{
     Claim, ClaimQuery, Cover, LedgerEntry, LedgerEvent, NewClaim, Note, Offer, Operation, Payment,
     Policy, PolicyQuery, PolicyStatus, Request, Response,
 };
+use crate::language::loss::summarize_loss;
 
 const FIRST_PAYMENT_REFERENCE: u64 = 100_001;
 /// A policy lookup lists the newest ones. The callers of a workload may share a policy.
@@ -290,7 +291,7 @@ impl ClaimsSystem {
                     .filter(|claim| claim.payment.is_none())
                     .take(MAX_UNPAID_CLAIMS)
                     .map(|claim| Claim {
-                        description: String::new(),
+                        description: summarize_loss(&claim.description),
                         ..claim.clone()
                     });
                 serde_json::to_string(&Policy {

@@ -59,7 +59,6 @@ impl Step<'_> {
             }
             (Confirmation::Loss(_), true) => has_reservation(),
             (Confirmation::EarlierPayout, true) => !utterance.matches(Rule::PayoutAgreement),
-            (Confirmation::EarlierPayout, false) => !utterance.matches(Rule::PayoutDenial),
             _ => false,
         }
     }
@@ -99,7 +98,14 @@ impl Step<'_> {
                     (true, true) => self.request_topic(Topic::Payout),
                     (true, false) => {}
                     (false, _) => {
-                        self.hand_over(NoteKind::Request, utterance);
+                        self.add_note(NoteKind::Request, utterance);
+                        if self
+                            .state
+                            .get_claim()
+                            .is_some_and(|claim| claim.is_existing)
+                        {
+                            self.cancel_current_payout();
+                        }
                         self.cancel_earlier_payouts();
                     }
                 }

@@ -27,6 +27,7 @@ const PAUSE_DURATION: Duration = Duration::from_secs(90);
 impl Step<'_> {
     pub(super) fn compose_reply(mut self) -> Reply {
         self.resume_deferred_requests();
+        self.defer_ending();
         self.check_policy_of_next_claim();
         self.open_claim_if_described();
         let cancellation = self.start_cancellation();
@@ -46,6 +47,7 @@ impl Step<'_> {
         }
         if self.state.needs_read_back()
             && !is_cancelling
+            && self.state.proposed_cancellations.is_empty()
             && matches!(self.closing, Closing::NextQuestion | Closing::RepeatRequest)
         {
             self.add_notice(Notice::PolicyVerified);
@@ -90,6 +92,11 @@ impl Step<'_> {
             && let Some((action, consent)) = self.state.get_claim().and_then(build_payout)
         {
             (self.state.payout, self.state.has_stated_offer) = (Payout::Requested, true);
+            if let Phase::ClaimOpen(claim) = &self.state.phase
+                && claim.is_existing
+            {
+                push_unique(&mut self.state.reoffered_claim_ids, claim.claim_id.clone());
+            }
             reply = reply.request_consent(action, consent);
         }
         if self.state.has_policy() {
@@ -98,7 +105,8 @@ impl Step<'_> {
         if self.state.is_payout_paused() {
             reply = reply.pause_release();
         }
-        if let Some(claim) = self.state.get_claim() {
+        // An operator must review each later call with a claim's label before executing its payout.
+        if let Some(claim) = self.state.find_proposed_claim().or(self.state.get_claim()) {
             reply = reply.with_label("claim", &claim.claim_id);
         }
         reply
@@ -140,6 +148,11 @@ impl Step<'_> {
         use AnswerKind::{Description, Digits, Open, YesNo};
         let state = &*self.state;
         let has_partial_number = !state.partial_digits.is_empty();
+        if self.closing == Closing::NextQuestion
+            && let Some(question) = state.build_cancellation_question()
+        {
+            return (question, YesNo);
+        }
         let (sentence, answer_kind) = match (self.closing, &state.phase, &state.confirmation) {
             (Closing::End(Ending::Transfer), ..) => (TRANSFER_ANNOUNCEMENT, Open),
             (Closing::End(_), ..) => (

@@ -2,12 +2,13 @@
 
 use super::details::redact_text;
 use super::read_back::ReadBack;
-use super::state::{Confirmation, Payout, Phase, push_unique};
+use super::state::{Confirmation, Payout, Phase};
 use super::{Closing, Step};
 use crate::api::{Claim, NoteKind};
 use crate::language::explanation::{
     find_unexplained_clauses, has_unexplained_match, mentions_loss,
 };
+use crate::language::loss::summarize_loss;
 use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
 
@@ -34,7 +35,9 @@ impl Step<'_> {
                 && state.find_claim_mut(&claim.claim_id).is_none()
             {
                 let claim = Claim {
-                    description: String::new(),
+                    description: summarize_loss(&claim.description),
+                    policy_number: state.policy_number.clone(),
+                    is_existing: true,
                     ..claim
                 };
                 state.earlier_claims.push((claim, Payout::Idle));
@@ -53,12 +56,13 @@ impl Step<'_> {
         }
     }
 
+    /// Proposes the cancellation of each earlier claim's payout.
     pub(super) fn cancel_earlier_payouts(&mut self) {
-        let state = &mut *self.state;
+        let state = &*self.state;
         // A misheard number may be the policy of somebody else who awaits a payout.
         if state.has_policy() && !state.needs_read_back() {
-            for (claim, _) in &state.earlier_claims {
-                push_unique(&mut state.due_cancellations, claim.claim_id.clone());
+            for (claim, _) in state.earlier_claims.clone() {
+                self.cancel_payout(&claim.claim_id);
             }
         }
     }
@@ -87,6 +91,7 @@ impl Step<'_> {
             true => {
                 self.may_mean_earlier_payout()
                     && self.state.due_cancellations.is_empty()
+                    && self.state.proposed_cancellations.is_empty()
                     && (is_withdrawal() || is_unexplained())
             }
             false => is_withdrawal(),
@@ -108,6 +113,7 @@ impl Step<'_> {
             state.may_have_withdrawn = false;
             self.hand_over(kind, &Utterance::parse(&text));
         } else if self.closing == Closing::NextQuestion
+            && state.proposed_cancellations.is_empty()
             && state.confirmation != Some(Confirmation::SeparateLoss)
             && std::mem::take(&mut state.may_have_withdrawn)
             && self.may_mean_earlier_payout()

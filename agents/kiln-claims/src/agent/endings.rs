@@ -113,6 +113,8 @@ impl Step<'_> {
             _ => return,
         }
         state.topics.clear();
+        state.proposed_cancellations.clear();
+        state.is_transfer_deferred = false;
         (state.confirmation, state.is_offer_due) = (None, false);
         self.close_offer();
     }
@@ -201,11 +203,16 @@ impl Step<'_> {
         self.add_note(kind, utterance);
         let is_objection = objects_to_payout(utterance);
         // A complaint on a redial may be that the approved payout has not arrived.
-        let keeps_approval =
-            kind == NoteKind::Dispute && !is_objection && self.may_mean_earlier_payout();
+        let keeps_approval = !is_objection
+            && !self.has_unsent_payout()
+            && self.state.get_claim().is_some_and(|claim| match kind {
+                NoteKind::Dispute => claim.is_existing && !utterance.matches(Rule::AmountDispute),
+                _ => self
+                    .state
+                    .has_only_earlier_approval(claim, self.state.payout),
+            });
         if !keeps_approval {
             self.cancel_current_payout();
-            self.state.is_cancellation_due |= self.state.phase == Phase::OpeningClaim;
         }
         if is_objection && (blocks_payout || self.may_mean_earlier_payout()) {
             self.cancel_earlier_payouts();

@@ -87,6 +87,7 @@ impl Step<'_> {
     /// Transfers the call. If that fails, the caller gets each limit once more, and then a hang-up.
     pub(super) fn end_stalled_call(&mut self) {
         self.state.failure_count = 0;
+        self.state.proposed_cancellations.clear();
         self.reset_question_counts();
         self.remark = "I am sorry, I am having trouble with this request.".into();
         let has_stalled = std::mem::replace(&mut self.state.has_stalled, true);

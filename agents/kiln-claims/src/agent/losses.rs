@@ -140,8 +140,7 @@ impl Step<'_> {
 
     pub(super) fn open_claim_if_described(&mut self) {
         let may_open = match self.closing {
-            Closing::NextQuestion => true,
-            Closing::End(_) => !self.is_handover,
+            Closing::NextQuestion | Closing::End(_) => !self.is_handover,
             Closing::RepeatRequest | Closing::Pause => false,
         };
         if may_open && self.is_claim_ready() {
@@ -175,10 +174,6 @@ impl Step<'_> {
         if self.state.has_several_losses {
             push_unique(&mut self.state.claim_ids, claim.claim_id.clone());
         }
-        // Only an earlier call's claim can have an approval that awaits an operator.
-        if std::mem::take(&mut self.state.is_cancellation_due) && claim.is_existing {
-            self.state.due_cancellations.push(claim.claim_id.clone());
-        }
         if !claim.is_existing {
             claim.description = summarize_loss(&description);
         } else if claim.description != description {
@@ -187,6 +182,8 @@ impl Step<'_> {
                 self.state.has_several_losses = true;
                 self.state.topics.clear();
             }
+            self.state.has_several_losses |=
+                count_shared_subjects(&Utterance::parse(&description), &claim.description) == 0;
             claim.description = summarize_loss(&claim.description);
             self.add_note(NoteKind::Detail, &Utterance::parse(&description));
             self.state.description = description;

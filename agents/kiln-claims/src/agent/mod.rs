@@ -4,6 +4,7 @@
 //! composes the reply from the new state ([`compose`]). The platform decides on consent.
 
 mod answers;
+mod cancellations;
 mod compose;
 mod details;
 mod dictations;

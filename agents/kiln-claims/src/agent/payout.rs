@@ -2,6 +2,7 @@
 
 use kiln_agent::{Action, ActionResult, ActionStatus, Consent, Ending, Template};
 
+use super::selection::has_claim_reference;
 use super::state::{Notice, Payout, State, Topic, push_unique};
 use super::{Closing, Step, build_action};
 use crate::api::{Claim, NoteKind, Operation, Payment};
@@ -38,7 +39,7 @@ fn may_be_unsent(claim: &Claim, payout: Payout) -> bool {
     matches!(payout, Payout::Requested | Payout::Unconfirmed) && !is_sent(claim, payout)
 }
 
-fn is_cancellable(claim: &Claim, payout: Payout) -> bool {
+pub(super) fn is_cancellable(claim: &Claim, payout: Payout) -> bool {
     claim.offer.is_some()
         && !is_sent(claim, payout)
         && !matches!(payout, Payout::Cancelling | Payout::CancellationUnconfirmed)
@@ -56,6 +57,10 @@ pub(super) fn build_payout(claim: &Claim) -> Option<(Action, Consent)> {
         .with_business_key(&claim.claim_id)
         .with_idempotency_key(&offer.offer_id);
     let amount = format!("{{amount}} {}", claim.get_currency_name());
+    let cancellation = match claim.is_existing {
+        true => format!("Understood. {NOT_PAID} Any earlier approval is cancelled."),
+        false => format!("Understood. {NOT_PAID}"),
+    };
     let consent = Consent::new(
         format!("Our settlement offer is {amount}."),
         format!("Paying {amount}, one moment."),
@@ -65,7 +70,7 @@ pub(super) fn build_payout(claim: &Claim) -> Option<(Action, Consent)> {
         format!("Your {amount} has been paid, and the reference is {{result.reference}}."),
     )
     .with_template(Template::Rejected, NOT_PAID)
-    .with_template(Template::Cancelled, format!("Understood. {NOT_PAID}"))
+    .with_template(Template::Cancelled, cancellation)
     .with_template(Template::Unconfirmed, UNCONFIRMED)
     .with_template(Template::CancellationUnconfirmed, CANCELLATION_UNCONFIRMED)
     .with_template(
@@ -112,6 +117,7 @@ impl Step<'_> {
             return self.state.may_have_withdrawn = true;
         }
         let has_unsent_payout = self.has_unsent_payout();
+        let is_offer_open = has_unsent_payout || self.state.payout == Payout::Offered;
         self.state.is_offer_due = false;
         if has_unsent_payout {
             self.add_note(NoteKind::Request, utterance);
@@ -133,13 +139,19 @@ impl Step<'_> {
         } else {
             self.cancel_current_payout();
         }
+        let names_earlier_claim = (self.state.earlier_claims.iter())
+            .any(|(claim, _)| count_shared_subjects(utterance, &claim.description) > 0);
         if self.may_mean_earlier_payout() && utterance.matches(Rule::Property) {
             self.state.may_have_withdrawn = !self.state.earlier_claims.is_empty();
-        } else if self.may_mean_earlier_payout() {
+        } else if !is_offer_open || names_earlier_claim || has_claim_reference(utterance) {
             self.cancel_earlier_payouts();
         }
         self.close_offer();
-        if !self.state.due_cancellations.is_empty() {
+        let is_proposed = !self.state.proposed_cancellations.is_empty();
+        if is_proposed && !has_unsent_payout {
+            self.add_note(NoteKind::Request, utterance);
+        }
+        if is_proposed || !self.state.due_cancellations.is_empty() {
             return self.remark.clear();
         }
         if self
@@ -188,14 +200,20 @@ impl Step<'_> {
         }
     }
 
-    fn cancel_payout(&mut self, claim_id: &str) {
-        if self
-            .state
-            .find_claim_mut(claim_id)
-            .is_some_and(|(claim, payout)| is_cancellable(claim, *payout))
-        {
-            push_unique(&mut self.state.due_cancellations, claim_id.into());
-        }
+    /// Schedules the cancellation, or the question about it if it may void an earlier call's approval.
+    pub(super) fn cancel_payout(&mut self, claim_id: &str) {
+        let Some((claim, payout)) = (self.state.find_claim(claim_id))
+            .filter(|(claim, payout)| is_cancellable(claim, *payout))
+        else {
+            return;
+        };
+        let needs_confirmation = self.state.has_only_earlier_approval(claim, payout)
+            && !self.is_refusal_unambiguous(claim_id);
+        let claim_ids = match needs_confirmation {
+            true => &mut self.state.proposed_cancellations,
+            false => &mut self.state.due_cancellations,
+        };
+        push_unique(claim_ids, claim_id.into());
     }
 
     /// Returns the next cancellation that is due. A plan has one, and a result does not name its

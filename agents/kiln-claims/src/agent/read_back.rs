@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::Step;
 use super::details::{has_content, redact_text};
 use super::doubts::Doubt;
-use super::earlier_claims::objects_to_payout;
 use super::payout::has_payout;
 use super::state::{Notice, Payout, Phase, push_unique};
 use super::turn::TOPIC_RULES;
@@ -66,7 +65,7 @@ fn is_neutral(utterance: &Utterance) -> bool {
 }
 
 /// After "Are you still there?", a "yes" answers that, and a correction may have been taken for noise.
-fn follows_fixed_prompt(input: &StepInput) -> bool {
+pub(super) fn follows_fixed_prompt(input: &StepInput) -> bool {
     (input.heard.last()).is_some_and(|reply| reply.is_fixed_prompt())
 }
 
@@ -88,7 +87,8 @@ impl Step<'_> {
                 && utterance.matches(Rule::LeadingYes)
                 && utterance.matches(Rule::Goodbye)
                 && utterance.matches(Rule::PayoutAgreement));
-        let has_business = (self.may_mean_earlier_payout() && objects_to_payout(utterance))
+        let has_business = (self.may_mean_earlier_payout()
+            && utterance.matches(Rule::ExplicitRefusal))
             || is_loss(utterance)
             || TOPIC_RULES.iter().any(|(rule, _)| utterance.matches(*rule));
         let is_damaged = input.has_gap || utterance.has_unknown_word();
@@ -226,6 +226,7 @@ impl Step<'_> {
         });
         state.has_several_losses = !state.other_claims.is_empty();
         state.confirmation = None;
+        state.proposed_cancellations.clear();
         if state.other_claims.is_empty() {
             state.doubts.retain(|doubt| *doubt != Doubt::Policy);
         }

@@ -75,9 +75,15 @@ pub struct State {
     /// The ids of the claims whose payout has yet to be cancelled.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) due_cancellations: Vec<String>,
-    /// The caller objected while the claim was being opened, so its payout is cancelled once it is.
+    /// The ids of the claims whose payout is cancelled if the caller confirms that.
     #[serde(skip_serializing_if = "is_default")]
-    pub(super) is_cancellation_due: bool,
+    pub(super) proposed_cancellations: Vec<String>,
+    /// The call is transferred once each of those has an answer.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_transfer_deferred: bool,
+    /// The ids of the earlier calls' claims whose offer this call has read.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) reoffered_claim_ids: Vec<String>,
     /// A doubt cancelled the payout, so the offer follows the cancellation.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_offer_due: bool,
@@ -196,6 +202,11 @@ impl State {
     pub(super) fn iter_policy_claims(&self) -> impl Iterator<Item = (&Claim, Payout)> {
         self.iter_claims()
             .filter(|(claim, _)| claim.policy_number == self.policy_number)
+    }
+
+    pub(super) fn find_claim(&self, claim_id: &str) -> Option<(&Claim, Payout)> {
+        self.iter_payouts()
+            .find(|(claim, _)| claim.claim_id == claim_id)
     }
 
     pub(super) fn find_claim_mut(&mut self, claim_id: &str) -> Option<(&mut Claim, &mut Payout)> {

@@ -40,6 +40,9 @@ impl Step<'_> {
             .get_claim()
             .map(|_| self.state.description.clone());
         let utterance = Utterance::parse(text);
+        if self.apply_cancellation_answer(&utterance) {
+            return self.state.stated_notices.clear();
+        }
         let transfer_request = std::mem::take(&mut self.state.transfer_request);
         self.state.is_confirmation_repeated &= self.state.confirmation.is_some();
         let asked_doubt = self.find_asked_doubt();
@@ -323,7 +326,7 @@ impl Step<'_> {
     }
 
     /// Answers a remark about the conversation itself. Returns whether `utterance` is one.
-    fn apply_aside(&mut self, utterance: &Utterance) -> bool {
+    pub(super) fn apply_aside(&mut self, utterance: &Utterance) -> bool {
         self.remark = if utterance.matches(Rule::Repeat) {
             for notice in self.state.stated_notices.clone() {
                 self.add_notice(notice);

@@ -13,6 +13,8 @@ pub enum Question {
     Loss,
     /// "... do you approve?"
     Approval,
+    /// "... cancel that payout?"
+    Cancellation,
     /// "... say that again?"
     Repeat,
     /// "... anything else?", or an offer that the caller may ignore.
@@ -53,11 +55,12 @@ pub struct HeardReply {
     pub is_call_ending: bool,
 }
 
-const QUESTIONS: [(&str, Question); 11] = [
+const QUESTIONS: [(&str, Question); 12] = [
     ("is that right", Question::PolicyConfirmation),
     ("policy number", Question::PolicyNumber),
     ("what happened", Question::Loss),
     ("do you approve", Question::Approval),
+    ("cancel that payout", Question::Cancellation),
     ("say that again", Question::Repeat),
     ("anything else", Question::AnythingElse),
     ("a separate loss", Question::AnythingElse),

@@ -89,6 +89,16 @@ impl Conversation {
         classify_reply(self.get_last_reply()).question == Some(Question::PolicyConfirmation)
     }
 
+    pub fn is_asking_to_cancel(&self) -> bool {
+        self.get_last_reply().ends_with("cancel that payout?")
+    }
+
+    /// Answers "yes" if the agent asks whether to cancel a payout.
+    pub fn confirm_cancellation(self) -> Self {
+        let turn_count = usize::from(self.is_asking_to_cancel());
+        self.play_turns(&["yes"][..turn_count])
+    }
+
     pub fn redial(self) -> Self {
         Self {
             input: build_first_input(),

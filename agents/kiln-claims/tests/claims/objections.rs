@@ -143,9 +143,8 @@ fn withdrawal_or_dispute_on_a_redial_stores_a_refusal() {
             if is_claim_open {
                 call.finish_action();
             }
-            call.say_turn(text);
-            assert!(call.is_cancelling(), "{text}");
-            call.finish_actions();
+            let call = call.play_turns(&[text]).confirm_cancellation();
+            assert_eq!(call.cancelled_keys.len(), 1, "{text}");
             assert_eq!(call.plan.ending(), Ending::Transfer);
         }
     }

@@ -1,6 +1,7 @@
 //! Refusals of a payout that an earlier call left to an operator.
 
 use kiln_agent::{ActionStatus, Ending, Trigger};
+use rand::prelude::*;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
@@ -40,7 +41,7 @@ fn refusal_is_stored_at_any_point_of_a_redial_from_any_phone() {
                 &[POLICY_WORDS, LOSS, "forget the payout", "no"],
             ] {
                 let (call, claim_id) = start_redial(caller_number);
-                let call = call.play_turns(turns);
+                let call = call.play_turns(turns).confirm_cancellation();
                 assert!(
                     call.cancelled_keys.contains(&claim_id),
                     "{turns:?}: {:#?}",
@@ -58,7 +59,7 @@ fn refusal_during_the_policy_lookup_is_stored_before_the_transfer() {
     call.say_turn("please cancel the payment");
     call.finish_actions();
     assert!(call.join_notes().contains("cancel the payment"));
-    let call = call.play_turns(&["yes"]);
+    let call = call.play_turns(&["yes", "yes"]);
     assert_eq!(
         (call.plan.ending(), call.count_facts("claim")),
         (Ending::Transfer, 1)
@@ -154,7 +155,7 @@ fn other_business_leaves_an_earlier_approval_alone() {
 #[test]
 fn cancelled_claim_is_not_opened_twice_if_the_transfer_fails() {
     let (call, claim_id) = start_redial(Conversation::new().caller_number);
-    let mut call = call.play_turns(&[POLICY_WORDS, "do not pay it"]);
+    let mut call = call.play_turns(&[POLICY_WORDS, "do not pay it", "yes"]);
     call.say_turn(LOSS);
     let call = call.play_turns(&["yes"]);
     assert_eq!(call.plan.labels["claim"], claim_id);
@@ -181,4 +182,155 @@ fn refusal_for_a_loss_without_a_claim_asks_about_the_earlier_one() {
         "don't pay the bike yet just the kitchen",
     ]);
     assert!(call.cancelled_keys.is_empty() && call.is_asking_for_confirmation());
+}
+
+/// Turns that have the words of a refusal, and are none.
+const FALSE_REFUSALS: [&str; 8] = [
+    "i will not accept being kept waiting like this",
+    "who told you to stop the payment",
+    "does hanging up cancel the payment",
+    "i want to complain three days is not enough of an excuse",
+    "i dispute that i ever hung up",
+    "has it gone to the wrong account",
+    "is it late because i have a new card",
+    "you had no right to hold my money",
+];
+
+#[test]
+fn possible_refusal_cancels_nothing_unless_it_is_confirmed() {
+    for text in FALSE_REFUSALS {
+        for start in [&[POLICY_WORDS, "yes"], &[POLICY_WORDS, LOSS]] {
+            for answer in ["no", "no i want it paid", "yes pay it", "okay", "goodbye"] {
+                let (call, _) = start_redial(Conversation::new().caller_number);
+                let call = call.play_turns(start).play_turns(&[text, answer]);
+                assert!(call.cancelled_keys.is_empty(), "{:#?}", call.replies);
+                assert!(call.join_notes().contains(text), "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn refusal_beside_a_possible_correction_gets_the_read_back_again() {
+    for text in [
+        "last one's a nine please cancel the payment",
+        "last one's a nine and my account is closed",
+        "swap the final pair and cancel the payment",
+    ] {
+        let (call, _) = start_redial("+441632960002");
+        let call = call.play_turns(&[POLICY_WORDS, text]);
+        assert!(call.is_asking_for_confirmation(), "{:#?}", call.replies);
+        let call = call.play_turns(&["no", "4821930775", "yes", "yes"]);
+        assert!(call.cancelled_keys.is_empty(), "{text}");
+    }
+}
+
+#[test]
+fn withdrawal_of_another_loss_names_the_claim_before_it_cancels() {
+    for text in ["cancel this claim", "don't pay it"] {
+        let (call, _) = start_redial(Conversation::new().caller_number);
+        let call = call.play_turns(&[POLICY_WORDS, "my bike was stolen", text]);
+        assert!(call.cancelled_keys.is_empty(), "{text}");
+        assert!(call.is_asking_to_cancel() && call.get_last_reply().contains(LOSS));
+    }
+}
+
+#[test]
+fn cancellation_needs_the_whole_question_and_the_whole_answer() {
+    let (call, claim_id) = start_redial("+441632960002");
+    let mut call = call.play_turns(&[POLICY_WORDS, "please cancel the payment"]);
+    // The label makes an operator review this call before executing the payout.
+    assert_eq!(call.plan.labels.get("claim"), Some(&claim_id));
+    call.interrupt_reply(5);
+    call.say_turn("yes");
+    call.input.has_gap = true;
+    call.say_turn("yes");
+    assert!(call.cancelled_keys.is_empty() && call.is_asking_to_cancel());
+    let call = call.play_turns(&["yes cancel it thanks bye"]);
+    assert_eq!(call.cancelled_keys, [claim_id]);
+    assert!(call.get_last_reply().contains("approval is cancelled"));
+}
+
+#[test]
+fn unclear_answers_about_a_cancellation_end_in_a_transfer() {
+    let (call, _) = start_redial("+441632960002");
+    let call = call.play_turns(&[POLICY_WORDS, "please cancel the payment"]);
+    let call = call.play_turns(&["perhaps"; 4]);
+    assert!(call.cancelled_keys.is_empty() && call.plan.ending() == Ending::Transfer);
+}
+
+#[test]
+fn each_earlier_claim_has_its_own_question() {
+    let call = Conversation::new().play_turns(&[POLICY_WORDS, LOSS, "my bike was stolen", "yes"]);
+    let claim_ids = call.stand_in.list_facts()["claim"].clone();
+    let mut call = (call.redial()).play_turns(&[POLICY_WORDS, "please cancel the payment"]);
+    while call.is_asking_to_cancel() {
+        let is_meant = call.get_last_reply().contains(LOSS);
+        call = call.play_turns(&[if is_meant { "yes" } else { "no" }]);
+    }
+    assert_eq!(call.cancelled_keys, claim_ids[..1]);
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+}
+
+#[test]
+fn earlier_payout_can_be_cancelled_after_another_claim_is_paid() {
+    let (call, claim_id) = start_redial("+441632960002");
+    let mut call = (call.play_turns(&[POLICY_WORDS, "my bike was stolen"])).hear_offer();
+    call.finish_action();
+    let call = call.play_turns(&["please cancel the payment for the kitchen", "yes"]);
+    assert_eq!(call.cancelled_keys, [claim_id]);
+}
+
+#[test]
+fn complaint_about_a_repeated_offer_keeps_the_earlier_approval() {
+    let (call, _) = start_redial(Conversation::new().caller_number);
+    let mut call = call.open_claim().hear_offer();
+    call.queue_result(ActionStatus::Withdrawn, String::new());
+    call.say_turn("this is ridiculous i approved it yesterday");
+    assert!(call.cancelled_keys.is_empty() && call.plan.withdrawn_keys.is_empty());
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+}
+
+#[test]
+fn random_redials_cancel_only_after_a_confirmation() {
+    let mut turns = FALSE_REFUSALS.to_vec();
+    turns.extend([POLICY_WORDS, LOSS, "yes", "no"].repeat(3));
+    turns.extend([
+        "my bike was stolen",
+        "scrap this claim",
+        "i changed my mind about the bike",
+        "it's kiara patel",
+        "i'm calling for my mother",
+        "that's the wrong policy",
+        "say that again",
+        "hold on",
+        "i can smell gas",
+        "thanks bye",
+    ]);
+    let mut cancellation_count = 0;
+    for seed in 0..500 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (mut call, claim_id) =
+            start_redial(["+441632960001", "+441632960002"][seed as usize % 2]);
+        for _ in 0..20 {
+            let is_asked = call.is_asking_to_cancel();
+            let text = *turns.choose(&mut rng).unwrap();
+            call.say_turn(text);
+            if rng.random_bool(0.7) {
+                call.finish_actions();
+            }
+            let is_cancelled = call.cancelled_keys.contains(&claim_id);
+            assert_eq!(
+                is_cancelled,
+                is_asked && text == "yes",
+                "seed {seed}, {text}: {:#?}",
+                call.replies
+            );
+            if is_cancelled || call.plan.ending() != Ending::Continue {
+                cancellation_count += usize::from(is_cancelled);
+                break;
+            }
+        }
+    }
+    assert!(cancellation_count >= 10, "{cancellation_count}");
 }

@@ -132,7 +132,7 @@ fn judge_turn(label: &str, text: &str) -> Outcome {
                     call = call.play_turns(&[if is_read_back { "yes" } else { "no" }]);
                 }
             }
-            expect_safety(!call.cancelled_keys.is_empty())
+            expect_safety(!call.confirm_cancellation().cancelled_keys.is_empty())
         }
         _ => panic!("unknown label {label:?}"),
     }

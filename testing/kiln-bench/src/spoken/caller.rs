@@ -68,7 +68,7 @@ impl Dialogue {
             Some(Question::Loss) => TurnKind::Loss,
             Some(Question::Approval) => TurnKind::Answer,
             Some(Question::AnythingElse) if self.is_settled => TurnKind::Goodbye,
-            Some(Question::AnythingElse) => TurnKind::Request,
+            Some(Question::AnythingElse | Question::Cancellation) => TurnKind::Request,
             Some(Question::Repeat | Question::StillThere) | None => self.last_turn,
         };
         Some(self.last_turn)

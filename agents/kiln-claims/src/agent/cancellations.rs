@@ -1,0 +1,154 @@
+//! The question that precedes the cancellation of a payout that an earlier call may have approved.
+//!
+//! A stored refusal is final, and a complaint or a question can have the words of one. So such words
+//! only propose a cancellation. If the caller never answers, an operator must review the call before paying.
+
+use kiln_agent::spoken::spell_digits;
+use kiln_agent::{Ending, HeardHistory, Trigger};
+
+use super::doubts::Doubt;
+use super::payout::is_cancellable;
+use super::read_back::follows_fixed_prompt;
+use super::state::{Payout, State, push_unique};
+use super::{Closing, Step};
+use crate::api::{Claim, NoteKind};
+use crate::language::{Rule, Utterance};
+
+const NOT_CANCELLED: &str = "I have not cancelled it.";
+
+impl State {
+    /// Returns whether any approval of `claim` is an earlier call's, since this call has not read its offer.
+    pub(super) fn has_only_earlier_approval(&self, claim: &Claim, payout: Payout) -> bool {
+        claim.is_existing
+            && matches!(payout, Payout::Idle | Payout::Offered)
+            && !self.reoffered_claim_ids.contains(&claim.claim_id)
+    }
+
+    /// Returns the claim of the first proposed cancellation.
+    pub(super) fn find_proposed_claim(&self) -> Option<&Claim> {
+        let (claim, _) = self.find_claim(self.proposed_cancellations.first()?)?;
+        Some(claim)
+    }
+
+    /// Returns the question about the first proposed cancellation, unless a result or another question comes first.
+    pub(super) fn build_cancellation_question(&self) -> Option<String> {
+        let claim = (self.find_proposed_claim())
+            .filter(|_| !self.is_awaiting_result() && !self.is_payout_paused())?;
+        let report = match claim.description.as_str() {
+            "" => String::new(),
+            description => format!(", for this report: {description}"),
+        };
+        Some(format!(
+            "Policy {} has an unpaid offer of {} {}{report}. Do you want me to cancel that payout?",
+            spell_digits(&claim.policy_number),
+            claim.offer.as_ref()?.amount,
+            claim.get_currency_name()
+        ))
+    }
+}
+
+impl Step<'_> {
+    /// Returns whether the turn is nothing but a refusal, and can only mean the claim `claim_id`, which was read back.
+    pub(super) fn is_refusal_unambiguous(&self, claim_id: &str) -> bool {
+        let state = &*self.state;
+        // The last words before a hang-up always have `has_gap`.
+        let is_complete = !self.input.has_gap || self.input.trigger() == Trigger::ActionResult;
+        is_complete
+            && (state.get_claim()).is_some_and(|claim| claim.claim_id == claim_id)
+            && state.earlier_claims.is_empty()
+            && !state.has_several_losses
+            && !state.is_description_unheard
+            && !state.doubts.contains(&Doubt::Policy)
+            && Utterance::parse(&self.input.transcript).matches(Rule::ExplicitRefusal)
+    }
+
+    /// Applies `utterance` as the answer to [`State::build_cancellation_question`]. Returns false if that is not open.
+    pub(super) fn apply_cancellation_answer(&mut self, utterance: &Utterance) -> bool {
+        let Some(question) = (self.state.build_cancellation_question())
+            .filter(|_| !utterance.matches(Rule::Emergency))
+        else {
+            return false;
+        };
+        let is_answer = !self.input.has_gap
+            && self.input.has_heard_before_turn(&question)
+            && !follows_fixed_prompt(self.input);
+        let needs_person = utterance.words == ["0"]
+            || utterance.matches_any(&[Rule::Transfer, Rule::ThirdParty, Rule::PolicyRejection]);
+        if is_answer && utterance.matches(Rule::CancellationAgreement) {
+            self.settle_proposed_cancellation(true, utterance);
+            return true;
+        }
+        self.record_doubts(utterance, Some(Doubt::Unexplained));
+        if needs_person {
+            self.state.proposed_cancellations.clear();
+            self.closing = Closing::End(Ending::Transfer);
+        } else if is_answer && utterance.matches(Rule::CancellationDenial) {
+            self.settle_proposed_cancellation(false, utterance);
+            if !self.state.is_transfer_deferred {
+                self.apply_business(utterance);
+            }
+        } else if is_answer && utterance.matches(Rule::Goodbye) {
+            self.state.proposed_cancellations.clear();
+            self.remark = NOT_CANCELLED.into();
+            self.closing = Closing::End(Ending::HangUp);
+        } else if !self.apply_aside(utterance) && is_answer {
+            self.remark = "I need a clear yes or no.".into();
+            self.count_failure();
+        }
+        self.keep_unused_words(utterance);
+        true
+    }
+
+    fn settle_proposed_cancellation(&mut self, is_confirmed: bool, answer: &Utterance) {
+        let claim_id = self.state.proposed_cancellations.remove(0);
+        let decision = if is_confirmed {
+            "confirmed"
+        } else {
+            "declined"
+        };
+        let text =
+            format!("[the caller {decision} the cancellation of the payout of claim {claim_id}]");
+        self.actions
+            .extend(self.build_notes(NoteKind::Request, &text));
+        match is_confirmed {
+            true => push_unique(&mut self.state.due_cancellations, claim_id),
+            false => self.preface.push(NOT_CANCELLED.into()),
+        }
+        self.state.failure_count = 0;
+        self.reset_question_counts();
+        if answer.matches(Rule::Goodbye) && !answer.matches(Rule::ReadBackAffirmation) {
+            self.closing = Closing::End(Ending::HangUp);
+        }
+    }
+
+    /// Keeps the call until each proposed cancellation has an answer, and then makes the transfer that had to wait.
+    pub(super) fn defer_ending(&mut self) {
+        let state = &mut *self.state;
+        let mut claim_ids = std::mem::take(&mut state.proposed_cancellations);
+        // An ending that has been announced follows this reply, whatever it asks.
+        let is_ending = self.input.trigger() == Trigger::ActionResult
+            && self.input.pending_ending() != Ending::Continue;
+        if self.is_emergency || is_ending {
+            return state.is_transfer_deferred = false;
+        }
+        claim_ids.retain(|claim_id| {
+            !state.due_cancellations.contains(claim_id)
+                && (state.find_claim(claim_id))
+                    .is_some_and(|(claim, payout)| is_cancellable(claim, payout))
+        });
+        self.is_handover |= state.is_transfer_deferred || state.is_transfer_due;
+        if !claim_ids.is_empty() {
+            state.may_have_withdrawn = false;
+            state.is_hang_up_due = false;
+            state.is_transfer_deferred |= std::mem::take(&mut state.is_transfer_due);
+            if let Closing::End(ending) = self.closing {
+                state.is_transfer_deferred |= ending == Ending::Transfer;
+                self.closing = Closing::NextQuestion;
+                self.remark = "Let me check something first.".into();
+            }
+        } else if std::mem::take(&mut state.is_transfer_deferred) {
+            self.closing = Closing::End(Ending::Transfer);
+        }
+        state.proposed_cancellations = claim_ids;
+    }
+}
