@@ -36,6 +36,7 @@ pub(crate) struct Connection<Id> {
     pub controller_id: u32,
     pub refused_callers: Vec<u32>,
     pub max_gateway_load: f32,
+    pub allows_masked_tokens: bool,
     pub quorum_group_mask: u64,
     pub stage_mask: u32,
     /// The controller's last report, plus the calls sent to it since.
@@ -67,6 +68,7 @@ impl<Id> Connection<Id> {
             controller_id: 0,
             refused_callers: Vec::new(),
             max_gateway_load: f32::INFINITY,
+            allows_masked_tokens: false,
             quorum_group_mask: 0,
             stage_mask: 0,
             load: Load::UNKNOWN,

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use self::apology::Apology;
 use self::source::{Ending, IDLE_TIMEOUT, Role};
-use crate::leg::{CallSource, LegEvent, LegId, LegOutcome, StartedCall};
+use crate::leg::{CallSource, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
 use crate::timeline::Timeline;
@@ -293,6 +293,12 @@ impl Call {
         }
     }
 
+    pub fn request_probe(&self) {
+        if self.is_open() && self.role.serves_caller() && matches!(self.media, Media::Rtp(..)) {
+            self.notify_leg(LegEvent::ProbeRequested);
+        }
+    }
+
     fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
         if !self.is_open() {
             return;
@@ -420,8 +426,13 @@ impl Call {
     }
 
     fn notify_leg(&self, event: LegEvent) {
+        // Probes repeat, so they must not fill the queue of a busy task.
+        let reserved_count = match event {
+            LegEvent::ProbeRequested => EVENT_QUEUE_LENGTH - 1,
+            _ => 1,
+        };
         if let Some(events) = &self.events
-            && events.capacity() > 1
+            && events.capacity() > reserved_count
         {
             let _ = events.try_send(event);
         }

@@ -108,6 +108,9 @@ impl Driver {
                 self.signalling
                     .link
                     .set_capacity(self.gateway.has_capacity());
+                if let Some(is_allowed) = self.gateway.ingest().client.allows_masked_tokens() {
+                    self.signalling.link.set_token_masking(is_allowed);
+                }
                 self.node.publish_status(self.gateway.build_status());
                 let needs_probe = self.gateway.needs_outage_probe();
                 if self.outage_probe.poll_outage(&mut self.node, needs_probe) {

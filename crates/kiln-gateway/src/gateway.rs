@@ -146,6 +146,9 @@ impl Gateway {
         self.carrier_silence.has_input |= matches!(command, Command::PressKey(_));
         match (command, self.find_call(leg_id)) {
             (Command::Start(source, events), _) => self.start_call(now, leg_id, source, events),
+            (Command::RecordProbe { is_answered }, _) => {
+                self.carrier_silence.record_probe(is_answered)
+            }
             (command, Some(index)) => self.update_call(index, |call, context| {
                 call.handle_command(now, context, command)
             }),
@@ -509,6 +512,7 @@ impl Gateway {
                 .carrier_silence
                 .check_interval(CHECK_INTERVAL, silence_weight),
             is_draining: self.drain_deadline.is_some(),
+            reads_masked_tokens: Some(true),
             is_slow: self.is_slow() || now < self.context.starved_until,
         };
         self.is_evacuating &= report.is_slow;
@@ -521,6 +525,7 @@ impl Gateway {
         // The copies protect their calls for as long as the drain has other work.
         let ends_copies =
             report.is_draining && self.calls.iter().all(|(_, call)| call.is_redundant());
+        let is_probe_due = self.carrier_silence.poll_probe();
         let is_partitioned = self.isolation.is_partitioned();
         self.update_due_calls(Timestamp::MAX, |call, context| {
             if ends_copies {
@@ -529,6 +534,9 @@ impl Gateway {
                 call.redirect_stream(now);
             }
             call.report_continuity();
+            if is_probe_due {
+                call.request_probe();
+            }
             call.check_stall(now, context);
         });
     }

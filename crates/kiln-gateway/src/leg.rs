@@ -83,6 +83,10 @@ pub enum Command {
     SaveState(Bytes),
     /// A re-INVITE has its final response, of any status.
     CompleteReinvite,
+    /// The outcome of a `ProbeRequested`.
+    RecordProbe {
+        is_answered: bool,
+    },
     /// A key from a SIP `INFO` request.
     PressKey(u8),
     /// The carrier is ringing the transfer target; the call is on hold until the outcome.
@@ -110,6 +114,8 @@ pub enum LegEvent {
     CopyChanged(bool),
     /// Whether the carrier now sends RTP during silence too, which the next owner needs to know.
     ContinuityChanged(bool),
+    /// No call has had input for a while. Send the carrier a request, if it is known to answer one.
+    ProbeRequested,
     /// The state of the last `SaveState` is durable.
     StateSaved,
     /// Answer with `Close` and the same reason, or with `FailTransfer`.
@@ -159,6 +165,7 @@ pub(crate) struct MediaLink {
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
+    masks_tokens: Arc<AtomicBool>,
     /// `None` if new calls go to the event loop. Otherwise the numbers of the callers refused without it.
     refused_callers: Arc<parking_lot::Mutex<Option<Vec<String>>>>,
     is_cut_off: watch::Sender<bool>,
@@ -174,6 +181,7 @@ impl MediaLink {
                 node,
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
+                masks_tokens: Arc::default(),
                 refused_callers: Arc::default(),
                 is_cut_off: watch::Sender::new(false),
                 gateways: watch::Sender::default(),
@@ -244,6 +252,15 @@ impl MediaLink {
             .as_mut()
             .map(|callers| callers.push(caller_number))
             .is_some()
+    }
+
+    /// Returns whether every gateway can read a masked resume token.
+    pub fn masks_tokens(&self) -> bool {
+        self.masks_tokens.load(Ordering::Relaxed)
+    }
+
+    pub fn set_token_masking(&self, masks_tokens: bool) {
+        self.masks_tokens.store(masks_tokens, Ordering::Relaxed);
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

@@ -36,6 +36,7 @@ pub use twilio::signature::sign_request;
 
 /// The sans-IO gateway and the types that its driver exchanges with it.
 pub mod core {
+    pub use crate::carrier_silence::CARRIER_PROBE_TIMEOUT;
     pub use crate::gateway::Gateway;
     pub use crate::leg::{
         CallSource, Command, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, Ownership,

@@ -1,6 +1,7 @@
 //! Twilio Media Streams: the webhooks on the signalling thread, and the stream on the event loop.
 
 mod api;
+mod call_sids;
 mod failover;
 mod http;
 mod marks;

@@ -24,6 +24,14 @@ impl Call {
         }
     }
 
+    /// Starts the wait for the next stream anew.
+    pub fn restart_resume_timeout(&mut self, context: &Context) {
+        self.last_frame_at = context.now;
+        if let Client::Suspended { since } = &mut self.client {
+            *since = context.now;
+        }
+    }
+
     /// Continues the conversation at the next frame, with a client whose position is `played`.
     pub fn resume_playout(
         &mut self,

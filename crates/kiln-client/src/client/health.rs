@@ -73,6 +73,14 @@ impl<Id: Copy + Eq> Client<Id> {
         loads.reduce(f64::max).unwrap_or(f64::INFINITY)
     }
 
+    /// Returns whether all live controllers report `allows_masked_tokens`, or `None` without any.
+    pub fn allows_masked_tokens(&self) -> Option<bool> {
+        let connections = self.iter_live_connections();
+        connections
+            .map(|connection| connection.allows_masked_tokens)
+            .min()
+    }
+
     /// Describes the controller `name` on connection `id`, if it is avoided.
     pub fn build_problem(&self, id: Id, name: &str) -> Option<Problem> {
         self.monitor.build_problem(self.find_connection(id)?, name)
@@ -101,6 +109,7 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.load = downlink.load.map_or(Load::UNKNOWN, Load::from);
         connection.max_gateway_load = downlink.max_gateway_load.unwrap_or(f32::INFINITY);
+        connection.allows_masked_tokens = downlink.allows_masked_tokens();
         connection.controller_id = downlink.controller_id();
         connection.is_ringing = downlink.is_ringing();
         connection.is_draining = downlink.is_draining();

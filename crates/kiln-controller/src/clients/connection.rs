@@ -32,6 +32,7 @@ pub(crate) struct ClientConnection {
     pub is_live: bool,
     pub report: Option<ClientReport>,
     pub max_gateway_load: Option<f32>,
+    pub allows_masked_tokens: bool,
     pub controller_id: u32,
     /// Goes with the next batch.
     pub packet_counts: Option<PacketCounts>,
@@ -59,6 +60,7 @@ impl ClientConnection {
             is_live: true,
             report: None,
             max_gateway_load: None,
+            allows_masked_tokens: false,
             controller_id: 0,
             packet_counts: None,
             streams: Vec::new(),
@@ -143,6 +145,7 @@ impl ClientConnection {
             echoed_clock_us: (self.clock_us != 0).then_some(self.clock_us),
             uplink_age_us: Some((now - self.last_heard_at).as_micros() as u64),
             max_gateway_load: self.max_gateway_load,
+            allows_masked_tokens: self.allows_masked_tokens.then_some(true),
             controller_id: Some(self.controller_id),
             packet_counts: self.packet_counts.take(),
             controls: std::mem::take(&mut self.controls),

@@ -175,6 +175,16 @@ impl Clients {
         }
     }
 
+    /// A webhook may reach any gateway, which during an upgrade may be an older one.
+    pub fn update_token_masking(&mut self) {
+        let is_allowed = (self.connections.iter())
+            .filter_map(|(_, client)| client.report?.gateway)
+            .all(|report| report.reads_masked_tokens());
+        for (_, client) in &mut self.connections {
+            client.allows_masked_tokens = is_allowed && client.gateway_name.is_some();
+        }
+    }
+
     /// Draws the index of a gateway that is not draining and that `is_excluded` does not accept.
     pub fn choose_gateway(
         &mut self,

@@ -58,6 +58,7 @@ impl Controller {
         let now = self.context.now;
         if self.admission.is_estimate_due(now) {
             self.clients.update_max_gateway_load();
+            self.clients.update_token_masking();
             let samples = self
                 .scheduler
                 .sample_pools(self.admission.count_connected_controllers(), |index| {

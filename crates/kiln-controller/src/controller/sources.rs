@@ -81,6 +81,13 @@ impl Controller {
         };
         match result {
             Ok(()) => {
+                // A retried webhook continues the call, however late the retry is.
+                if (hosted.frame_count, resume.leg, attachment.kind)
+                    == (0, None, SourceKind::Stream)
+                    && let Some(call) = &mut hosted.call
+                {
+                    call.restart_resume_timeout(&self.context);
+                }
                 self.clients[route.client_index as usize].set_call_index(route.stream, Some(index))
             }
             Err(reason) => self.clients.refuse_stream(route, reason),

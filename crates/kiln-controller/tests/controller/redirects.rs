@@ -2,7 +2,7 @@
 
 use kiln_client::CallOutcome;
 use kiln_protocol::frame::{CallerFrame, SILENCE};
-use kiln_protocol::ingest::SourceKind;
+use kiln_protocol::ingest::{GatewayReport, SourceKind};
 use kiln_protocol::record::CloseReason;
 
 use crate::gateways::Harness;
@@ -128,21 +128,28 @@ fn call_without_audio_is_redirected_only_after_every_gateway_has_checked_for_a_d
 }
 
 #[test]
-#[should_panic(expected = "the first attempt's redirect would take the caller")]
-fn known_issue_retry_after_the_last_duplicate_check_does_not_split_the_call() {
+fn retried_webhook_continues_a_call_that_was_about_to_time_out() {
     let mut harness = Harness::start_call(false);
-    let first_id = harness.credentials.as_ref().unwrap().call_id;
-    harness.run_for(2000);
     harness.gateways[0].is_sending_blocked = true;
-    harness.run_for(4400);
-    assert!(has_redirect_request(&harness));
-    let (now, gateway) = (harness.cluster.now, &mut harness.gateways[1]);
-    let call = gateway.client.open_call(now, "+15550100", 0);
-    (gateway.client).save_carrier_state(now, call, "dialog".into());
-    harness.run_for(200);
-    let retry_id = harness.credentials.as_ref().unwrap().call_id;
-    assert_eq!(
-        retry_id, first_id,
-        "the first attempt's redirect would take the caller"
-    );
+    harness.run_for(14_000);
+    harness.attach_source(1, SourceKind::Stream);
+    harness.run_for(3000);
+    assert_eq!(harness.gateways[1].close_reason, None);
+    assert_new_stream_continues_call(&mut harness);
+}
+
+#[test]
+fn tokens_are_masked_only_once_every_gateway_reads_them() {
+    let mut harness = Harness::start();
+    for upgraded_count in [2, 3] {
+        for (index, gateway) in harness.gateways.iter_mut().enumerate() {
+            gateway.client.set_gateway_report(GatewayReport {
+                reads_masked_tokens: (index < upgraded_count).then_some(true),
+                ..Default::default()
+            });
+        }
+        harness.run_for(500);
+        let is_allowed = harness.gateways[0].client.allows_masked_tokens();
+        assert_eq!(is_allowed, Some(upgraded_count == 3));
+    }
 }

@@ -3,6 +3,7 @@
 mod adoption;
 mod answer;
 mod invite;
+mod probe;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub(super) use self::adoption::adopt_call;
 pub(super) use self::answer::answer_call;
+use self::probe::ProbeSupport;
 use self::transfer::Transfer;
 use super::build_header;
 use super::client::exchange_request;
@@ -48,6 +50,8 @@ pub(crate) struct SessionState {
     /// The carrier sends RTP during silence too.
     #[serde(default)]
     is_source_continuous: bool,
+    #[serde(default)]
+    probe_support: ProbeSupport,
 }
 
 pub(super) enum Input {
@@ -59,6 +63,9 @@ pub(super) enum Input {
     },
     /// The final response to our request, or `None` if the request could not be sent.
     Response(Method, Option<Box<Response>>),
+    ProbeResult {
+        is_answered: bool,
+    },
 }
 
 struct Session {
@@ -205,6 +212,7 @@ impl Session {
                 self.save_state().await;
             }
             Input::Response(..) => {}
+            Input::ProbeResult { is_answered } => self.handle_probe_result(is_answered).await,
         }
     }
 
@@ -279,6 +287,7 @@ impl Session {
                 self.state.is_source_continuous = is_continuous;
                 self.save_state().await;
             }
+            LegEvent::ProbeRequested => self.send_probe(),
             LegEvent::Started(_) | LegEvent::CopyChanged(_) | LegEvent::StateSaved => {}
         }
     }

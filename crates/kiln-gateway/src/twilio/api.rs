@@ -87,7 +87,9 @@ impl TwilioApi {
         let exchange = async {
             let _permit = self.permits.acquire().await?;
             // Reading the body frees the connection for the next request.
-            request.send().await?.error_for_status()?.bytes().await?;
+            let body = async { request.send().await?.error_for_status()?.bytes().await };
+            // The URL has `call_sid`, which unmasks a resume token, so it must not be logged.
+            body.await.map_err(reqwest::Error::without_url)?;
             Ok(())
         };
         tokio::time::timeout(REQUEST_TIMEOUT, exchange)

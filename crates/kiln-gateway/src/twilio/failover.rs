@@ -8,11 +8,11 @@ use kiln_protocol::CallId;
 use kiln_protocol::node::Member;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
-use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::api::TwilioApi;
+use super::call_sids::CallSids;
 use super::twiml;
 use super::urls::UrlSettings;
 use crate::TwilioSettings;
@@ -31,8 +31,7 @@ pub(crate) struct Failover {
     link: MediaLink,
     member: Member,
     redirected_calls: Mutex<FxHashSet<CallId>>,
-    /// The `CallSid` and the call of each two-way stream at this gateway.
-    streams: parking_lot::Mutex<Slab<(String, CallId)>>,
+    pub(super) call_sids: CallSids,
 }
 
 impl Failover {
@@ -49,7 +48,7 @@ impl Failover {
             link,
             member: member.clone(),
             redirected_calls: Mutex::default(),
-            streams: Default::default(),
+            call_sids: CallSids::default(),
         })
     }
 
@@ -64,7 +63,11 @@ impl Failover {
         let Some(api) = self.api.as_ref().filter(|_| lock_calls().insert(call_id)) else {
             return;
         };
-        let document = twiml::build_connect("", &self.urls.build_absolute_urls(), credentials);
+        let mut urls = self.urls.build_absolute_urls();
+        if self.link.masks_tokens() {
+            urls.token_key = call_sid.to_owned();
+        }
+        let document = twiml::build_connect("", &urls, credentials);
         match api.redirect_call(call_sid, &document).await {
             Ok(()) => tokio::time::sleep(STREAM_START_TIME).await,
             Err(error) => tracing::warn!(%call_id, "cannot redirect a Twilio call: {error:#}"),
@@ -72,23 +75,12 @@ impl Failover {
         lock_calls().remove(&call_id);
     }
 
-    /// Runs `stream`, which serves `call_sid` as the call `call_id`.
-    pub async fn track_stream(
-        &self,
-        call_sid: &str,
-        call_id: CallId,
-        stream: impl Future<Output = ()>,
-    ) {
-        let key = self.streams.lock().insert((call_sid.to_owned(), call_id));
-        stream.await;
-        self.streams.lock().remove(key);
-    }
-
-    /// Prevents the redirect of a call whose `call_sid` has a stream of another call here.
+    /// Prevents the redirect of a call without audio if another call serves its `call_sid` here.
     pub async fn check_duplicate(&self, call_sid: &str, credentials: CallCredentials) {
-        let is_duplicate = (self.streams.lock().iter())
-            .any(|(_, (sid, call_id))| sid == call_sid && *call_id != credentials.call_id);
-        if is_duplicate {
+        if self
+            .call_sids
+            .record_unanswered_call(call_sid, &credentials)
+        {
             let leg = self.link.start_leg(CallSource::Adopted(credentials)).await;
             leg.save_state(&CarrierState::TwilioDuplicate).await;
         }

@@ -161,20 +161,28 @@ impl Server {
             .build_webhook_url(&head)
             .ok_or(StatusCode::BAD_REQUEST)?;
         self.check_signature(&head, &[url], &form.0)?;
-        let urls = self
+        let mut urls = self
             .urls
             .build_public_urls(&head)
             .ok_or(StatusCode::BAD_REQUEST)?;
         let webhooks = self.webhooks.clone();
         let segments: Vec<_> = self.urls.strip_prefix(head.uri.path()).split('/').collect();
-        let reconnection = match segments[..] {
-            ["", "twilio", "voice"] => None,
-            ["", "twilio", name, call_id, token] => Some(
-                (twiml::Attempt::parse(name).zip(twiml::parse_credentials(call_id, token)))
-                    .ok_or(StatusCode::NOT_FOUND)?,
-            ),
+        let call_sid = form.get_call_sid();
+        let (reconnection, is_masked) = match segments[..] {
+            ["", "twilio", "voice"] => (None, false),
+            ["", "twilio", name, call_id, token] => {
+                let credentials = twiml::parse_webhook_credentials(call_id, token, &call_sid);
+                let reconnection = twiml::Attempt::parse(name).zip(credentials);
+                (
+                    Some(reconnection.ok_or(StatusCode::NOT_FOUND)?),
+                    token.starts_with(twiml::MASK_PREFIX),
+                )
+            }
             _ => return Err(StatusCode::NOT_FOUND),
         };
+        if is_masked || self.link.masks_tokens() {
+            urls.token_key = call_sid;
+        }
         let answer = async {
             match reconnection.clone() {
                 _ if self.link.is_unavailable() => Err(StatusCode::SERVICE_UNAVAILABLE),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use aws_lc_rs::hmac;
 use base64_simd::URL_SAFE_NO_PAD;
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
@@ -18,6 +19,8 @@ const MAX_WAIT_COUNT: u32 = IMMEDIATE_WAIT_COUNT + 8;
 const DIAL_ACTION: &str = "transferred";
 /// Starts the names of the redirects that follow a failed dial.
 const AFTER_DIAL_PREFIX: &str = "returned-";
+/// Starts a masked token, which base64 never does.
+pub(super) const MASK_PREFIX: &str = "m.";
 /// How long Twilio rings a transfer target.
 pub(super) const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -177,11 +180,40 @@ fn build_dial_noun(number: &str, call_id: CallId) -> String {
 
 /// Builds the escaped URL of the webhook `name` for a call.
 fn build_action(urls: &PublicUrls, name: &str, credentials: &CallCredentials) -> String {
-    let token = URL_SAFE_NO_PAD.encode_to_string(&credentials.resume_token);
+    let token = match urls.token_key.as_str() {
+        "" => URL_SAFE_NO_PAD.encode_to_string(&credentials.resume_token),
+        key => {
+            MASK_PREFIX.to_owned()
+                + &URL_SAFE_NO_PAD.encode_to_string(toggle_mask(credentials, key))
+        }
+    };
     escape_xml(&format!(
         "{}/twilio/{name}/{}/{token}{RETRY_POLICY}",
         urls.webhook_prefix, credentials.call_id
     ))
+}
+
+/// Masks or unmasks a resume token. Access logs lack `call_sid`, because it is in a request's body.
+fn toggle_mask(credentials: &CallCredentials, call_sid: &str) -> Vec<u8> {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, call_sid.as_bytes());
+    let mask = hmac::sign(&key, credentials.call_id.to_string().as_bytes());
+    std::iter::zip(&credentials.resume_token, mask.as_ref())
+        .map(|(byte, mask_byte)| byte ^ mask_byte)
+        .collect()
+}
+
+/// Parses the last two segments of a webhook's path.
+pub(super) fn parse_webhook_credentials(
+    call_id: &str,
+    token: &str,
+    call_sid: &str,
+) -> Option<CallCredentials> {
+    let Some(masked_token) = token.strip_prefix(MASK_PREFIX) else {
+        return parse_credentials(call_id, token);
+    };
+    let mut credentials = parse_credentials(call_id, masked_token)?;
+    credentials.resume_token = toggle_mask(&credentials, call_sid).into();
+    Some(credentials)
 }
 
 pub(super) fn parse_credentials(call_id: &str, token: &str) -> Option<CallCredentials> {

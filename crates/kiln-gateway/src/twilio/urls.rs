@@ -30,6 +30,8 @@ pub(super) struct PublicUrls {
     /// What precedes `/twilio` in the URL of a webhook.
     pub webhook_prefix: String,
     pub stream_url: String,
+    /// The `CallSid` that masks the resume token in a webhook's URL. If it is empty, the token is plain.
+    pub token_key: String,
 }
 
 impl UrlSettings {
@@ -78,6 +80,7 @@ impl UrlSettings {
         Some(PublicUrls {
             webhook_prefix: self.path_prefix.clone(),
             stream_url: self.build_stream_url(&self.get_origin(request)?, &self.member),
+            token_key: String::new(),
         })
     }
 
@@ -88,6 +91,7 @@ impl UrlSettings {
         PublicUrls {
             webhook_prefix: format!("{origin}{}", self.path_prefix),
             stream_url: self.build_stream_url(&origin, &self.member),
+            token_key: String::new(),
         }
     }
 

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::call_sids::Registration;
 use super::message::Start;
 use super::urls::PublicUrls;
 use super::{Failover, TwilioStream, is_sid, twiml};
@@ -38,7 +39,7 @@ impl Form {
     }
 
     /// Returns `CallSid`, or an empty string if it is missing or malformed.
-    fn get_call_sid(&self) -> String {
+    pub fn get_call_sid(&self) -> String {
         self.get_field("CallSid")
             .filter(|sid| is_sid(sid))
             .unwrap_or_default()
@@ -92,16 +93,28 @@ impl Webhooks {
         form: &Form,
         urls: &PublicUrls,
     ) -> Result<String, StatusCode> {
+        let call_sid = form.get_call_sid();
         let state = CarrierState::TwilioStream {
-            call_sid: form.get_call_sid(),
+            call_sid: call_sid.clone(),
         };
-        let source = build_new_source(form.get_field("From"), form.get_field("To"), Some(state))
+        let source = build_new_source(form.get_field("From"), form.get_field("To"), Some(&state))
             .ok_or(StatusCode::BAD_REQUEST)?;
+        let (call_sids, copy_url) = (&self.failover.call_sids, self.failover.choose_copy_url());
+        if let Some(credentials) = call_sids.find_unanswered_call(&call_sid) {
+            let registration = call_sids.register_call(&call_sid, Some(credentials.call_id));
+            let mut leg = self.adopt_call(&credentials).await;
+            // An attempt in between may have marked the call as a duplicate.
+            leg.save_state(&state).await;
+            if let Ok(Ok(_)) = timeout(ADOPTION_TIMEOUT, leg.wait_until_started()).await {
+                return Ok(self.connect_stream(leg, registration, credentials, urls, copy_url));
+            }
+        }
+        let registration = call_sids.register_call(&call_sid, None);
         let mut leg = self.link.start_leg(source).await;
         match leg.wait_until_started().await {
             Ok(call) => {
-                let copy_url = self.failover.choose_copy_url();
-                Ok(self.connect_stream(leg, call.credentials, urls, copy_url))
+                registration.set_call_id(call.credentials.call_id);
+                Ok(self.connect_stream(leg, registration, call.credentials, urls, copy_url))
             }
             Err(LegOutcome::GatewayFull) => Err(StatusCode::SERVICE_UNAVAILABLE),
             Err(_) => Ok(twiml::REJECT.to_owned()),
@@ -147,7 +160,11 @@ impl Webhooks {
                 }
                 twiml::build_dial(urls, number, &credentials)
             }
-            (Ok(_), _) => self.connect_stream(leg, credentials, urls, None),
+            (Ok(_), _) => {
+                let registration = (self.failover.call_sids)
+                    .register_call(&form.get_call_sid(), Some(credentials.call_id));
+                self.connect_stream(leg, registration, credentials, urls, None)
+            }
             (Err(LegOutcome::Failed), number) => {
                 twiml::build_apology(number.as_deref(), credentials.call_id)
             }
@@ -199,9 +216,10 @@ impl Webhooks {
         credentials: &CallCredentials,
     ) {
         let (sender, has_copy) = watch::channel(false);
-        let control = self.control_call(leg, stream, sender);
+        let _registration =
+            (self.failover.call_sids).register_call(call_sid, Some(credentials.call_id));
         tokio::join!(
-            (self.failover).track_stream(call_sid, credentials.call_id, control),
+            self.control_call(leg, stream, sender),
             self.failover.maintain_copy(call_sid, credentials, has_copy)
         );
     }
@@ -216,6 +234,7 @@ impl Webhooks {
     fn connect_stream(
         self: Arc<Self>,
         mut leg: Leg,
+        registration: Registration,
         credentials: CallCredentials,
         urls: &PublicUrls,
         copy_url: Option<String>,
@@ -245,6 +264,7 @@ impl Webhooks {
         self.lock_pending_calls()
             .insert(credentials.call_id, pending_call);
         tokio::spawn(async move {
+            let _registration = registration;
             // If the leg ends first, the stream finds no pending call and becomes a source itself.
             let result = tokio::select! {
                 result = timeout(STREAM_TIMEOUT, stream_receiver) => Some(result),
@@ -289,6 +309,7 @@ impl Webhooks {
                 LegEvent::StateSaved
                 | LegEvent::ContinuityChanged(_)
                 | LegEvent::Started(_)
+                | LegEvent::ProbeRequested
                 | LegEvent::OwnershipChanged(_) => {}
                 LegEvent::CopyChanged(value) => _ = has_copy.send_replace(value),
                 LegEvent::Ended(_) => return,
@@ -316,7 +337,7 @@ impl Webhooks {
 fn build_new_source(
     from: Option<&str>,
     to: Option<&str>,
-    state: Option<CarrierState>,
+    state: Option<&CarrierState>,
 ) -> Option<CallSource> {
     let [from, to] = [from, to].map(|number| {
         number

@@ -47,7 +47,7 @@ pub struct ControllerState {
     pub is_full: bool,
     /// An open is answered only after this is cleared.
     pub is_open_delayed: bool,
-    delayed_open: Option<(Route, Request)>,
+    pub delayed_open: Option<(Route, Request)>,
     pub free_call_count: Option<u32>,
     /// Frames are recorded but not acknowledged.
     pub is_log_stalled: bool,
@@ -61,6 +61,8 @@ pub struct ControllerState {
     /// The gateway to which the controller reports that it hears nothing.
     pub unheard_gateway: String,
     pub hears_no_gateway: bool,
+    /// Some gateway cannot read a masked resume token.
+    pub has_old_gateway: bool,
     /// The gateway to which the controller reports a round trip of 150 ms.
     pub slow_gateway: String,
     paths: Option<MediaPaths>,
@@ -115,6 +117,18 @@ impl ControllerState {
         match self.paths.as_ref().and_then(MediaPaths::get_feed_route) {
             Some(route) => self.links.0[route.client_index as usize].health = GatewayHealth::Down,
             None => _ = self.send_invitation(true),
+        }
+    }
+
+    /// Tells every gateway that the hosted call has had no audio.
+    pub fn report_hosted_call_unanswered(&mut self) {
+        for link in &mut self.links.0 {
+            link.downlink.unanswered_calls.push(Adopt {
+                call_id: CALL_ID,
+                resume_token: TOKEN,
+                carrier_state: self.carrier_state.clone(),
+                ..Default::default()
+            });
         }
     }
 
@@ -448,6 +462,7 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
         {
             downlink.uplink_age_us =
                 (state.hears_no_gateway || *name == state.unheard_gateway).then_some(60_000_000);
+            downlink.allows_masked_tokens = Some(!state.has_old_gateway);
             downlink.free_call_count = state.free_call_count;
             downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);
             downlink.echoed_clock_us = Some(if *name == state.slow_gateway {

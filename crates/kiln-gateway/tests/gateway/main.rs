@@ -9,3 +9,4 @@ mod sip;
 mod sip_carrier;
 mod sip_peers;
 mod twilio;
+mod twilio_retries;

@@ -352,3 +352,17 @@ fn settings_that_cannot_work_are_rejected() {
         assert!(error.to_string().contains(expected_key), "{error}");
     }
 }
+
+#[test]
+fn gateway_with_one_silent_call_reports_a_cut_once_its_probes_are_unanswered() {
+    let mut cluster = Cluster::start();
+    let mut carrier = Carrier::new(cluster.start_gateway().sip_address);
+    let allow_header = "Allow: INVITE, ACK, OPTIONS, BYE\r\n";
+    let answer = carrier.send_request("INVITE", allow_header, &carrier.build_sdp("sendrecv"));
+    for status in ["200 OK", "405 Method Not Allowed"].repeat(3) {
+        let probe = carrier.answer_request("OPTIONS", status, "");
+        assert_eq!(find_line(&probe, "From: "), find_line(&answer, "To: "));
+    }
+    assert!(!(cluster.lock_controller().carrier_verdicts).contains(&Some(false)));
+    cluster.wait_for_controller(|state| state.carrier_verdicts.contains(&Some(false)));
+}

@@ -12,7 +12,7 @@ use tungstenite::{Message, WebSocket};
 use crate::cluster::{
     APOLOGY_SAMPLE, ByteStream, Certificate, Cluster, Gateway, connect_stream, wait_until,
 };
-use crate::controller::ControllerState;
+use crate::controller::{CALL_ID, ControllerState};
 
 pub const VOICE_FORM: &str = "From=%2B15550100&CallSid=CA1";
 const APOLOGY_PAUSE_FRAME_COUNT: usize = 205;
@@ -318,7 +318,7 @@ fn transfer_dials_from_any_gateway_and_a_failure_returns_to_the_agent() {
         let twiml = twilio.post_form(
             &gateways[0],
             extract_text(&dial, "action=\"", '#'),
-            &format!("DialCallStatus={dial_status}"),
+            &format!("CallSid=CA1&DialCallStatus={dial_status}"),
         );
         assert_eq!(twiml.contains("<Connect>"), !is_successful, "{twiml}");
         let expected = (
@@ -789,7 +789,7 @@ fn failed_dial_is_reported_after_an_outage() {
             cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
         }
         let action = extract_text(&dial, "action=\"", '#');
-        let twiml = twilio.post_form(&gateways[1], action, "DialCallStatus=busy");
+        let twiml = twilio.post_form(&gateways[1], action, "CallSid=CA1&DialCallStatus=busy");
         assert!(twiml.contains("<Response><Redirect>"), "{twiml}");
         // Only the next webhook can report the failure.
         cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
@@ -813,13 +813,28 @@ fn gateway_objects_to_the_call_of_a_retried_webhook() {
 }
 
 #[test]
-#[should_panic(expected = "access logs would have the resume token")]
-fn known_issue_webhook_urls_hold_no_resume_token() {
-    let mut cluster = Cluster::start();
-    let twiml = Twilio::default().post_form(&cluster.start_gateway(), "/twilio/voice", VOICE_FORM);
-    let token = extract_text(&twiml, "\"token\" value=\"", '"');
-    assert!(
-        !extract_text(&twiml, "<Redirect>", '#').contains(token),
-        "access logs would have the resume token"
-    );
+fn webhook_urls_hold_no_resume_token() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateway = cluster.start_gateway();
+    let twiml = twilio.post_form(&gateway, "/twilio/voice", VOICE_FORM);
+    let redirect = extract_text(&twiml, "<Redirect>", '#');
+    assert!(!redirect.contains(extract_text(&twiml, "\"token\" value=\"", '"')));
+    for (form, expected_verb) in [("CallSid=CA2", "<Hangup/>"), (VOICE_FORM, "<Connect>")] {
+        let response = twilio.post_form(&gateway, redirect, form);
+        assert!(response.contains(expected_verb), "{response}");
+    }
+}
+
+#[test]
+fn webhook_urls_keep_their_earlier_format_during_an_upgrade() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    cluster.lock_controller().has_old_gateway = true;
+    let (_stream, redirect) = {
+        let gateway = cluster.start_gateway();
+        twilio.start_call(&cluster, &gateway)
+    };
+    assert_eq!(redirect, format!("/twilio/reconnect/{CALL_ID}/c2VjcmV0"));
+    cluster.lock_controller().has_old_gateway = false;
+    let response = twilio.post_form(&cluster.start_gateway(), &redirect, VOICE_FORM);
+    assert!(response.contains("<Connect>"), "{response}");
 }

@@ -10,7 +10,7 @@ use rsipstack::sip::{Header, Method, Request, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
-use super::{Input, Session, SessionState, wait_until};
+use super::{Input, ProbeSupport, Session, SessionState, wait_until};
 use crate::leg::{CallSource, CarrierState, Command, LegOutcome};
 use crate::sip::address::{parse_caller_number, parse_dialled_number, parse_peer_address};
 use crate::sip::build_header;
@@ -118,6 +118,7 @@ fn parse_invite(
         timer: None,
         has_pending_refer: false,
         is_source_continuous: false,
+        probe_support: ProbeSupport::from_invite(invite),
     };
     (state.apply_request(invite)).map_err(|(status, header)| (status, Some(header)))?;
     if let Some(call) = recorded_call {

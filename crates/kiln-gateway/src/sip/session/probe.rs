@@ -1,0 +1,71 @@
+//! Tests the path to the carrier with `OPTIONS` in the dialog (RFC 3261, section 11).
+
+use rsipstack::sip::{Header, Method, Request};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::{Input, Phase, Role, Session};
+use crate::carrier_silence::CARRIER_PROBE_TIMEOUT;
+use crate::leg::Command;
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum ProbeSupport {
+    /// `Allow` lacks `OPTIONS`. Such a peer may end the call at an unexpected request.
+    #[default]
+    Unsupported,
+    Supported,
+    /// The last probe had no response. The carrier may ignore them, so the next proves nothing.
+    Unanswered,
+}
+
+impl ProbeSupport {
+    pub fn from_invite(invite: &Request) -> Self {
+        let mut methods = (invite.headers.iter())
+            .filter(|header| matches!(header, Header::Allow(_)))
+            .flat_map(|header| header.value().split(','));
+        match methods.any(|method| method.trim() == "OPTIONS") {
+            true => Self::Supported,
+            false => Self::Unsupported,
+        }
+    }
+}
+
+impl Session {
+    pub(super) fn send_probe(&mut self) {
+        // A probe that overtook a re-INVITE or a REFER would make the carrier reject that one's CSeq.
+        if self.state.probe_support == ProbeSupport::Unsupported
+            || (self.phase, self.role) != (Phase::Active, Role::Owner)
+            || self.is_offer_pending
+        {
+            return;
+        }
+        let request = (self.state.dialog).build_request(Method::Options, Vec::new(), Vec::new());
+        let (transport, inputs) = (self.server.transport.clone(), self.queue.sender.clone());
+        let (protocol, connection) = (self.state.protocol, self.connection.clone());
+        tokio::spawn(async move {
+            let exchange = async {
+                let transaction = transport.send_request(request, protocol, connection).await;
+                transaction.ok()?.receive().await
+            };
+            // A response of any status shows that the path works.
+            let is_answered = matches!(timeout(CARRIER_PROBE_TIMEOUT, exchange).await, Ok(Some(_)));
+            // The session may have ended.
+            let _ = inputs.send(Input::ProbeResult { is_answered }).await;
+        });
+    }
+
+    pub(super) async fn handle_probe_result(&mut self, is_answered: bool) {
+        let support = match is_answered {
+            true => ProbeSupport::Supported,
+            false => ProbeSupport::Unanswered,
+        };
+        let has_changed = std::mem::replace(&mut self.state.probe_support, support) != support;
+        if has_changed {
+            self.save_state().await;
+        }
+        if has_changed || is_answered {
+            (self.leg.send_command(Command::RecordProbe { is_answered })).await;
+        }
+    }
+}
