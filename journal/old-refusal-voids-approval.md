@@ -24,11 +24,15 @@ none. Reading the length at the claim's lookup only helps in an outage that star
 One more listing for a request that follows a refusal. The archive's clock must not step forward between a
 concurrent call's refusal and the request's entry.
 
-A new owner has no bound on the time since the offer, so after a takeover in the outage the approval is still
+A new owner at first had no bound on the time since the offer. It now uses the client's monotonic clock, which
+every record has. A value from a backlog would understate the time, so it takes one that reports its own audio as played.
+
+A takeover after the hang-up, or with a change of gateway, leaves only wall clocks. A wrong one would skip a refusal, so the approval is still
 parked: `known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outage`.
 
 ## Tests
 
 `refusal_that_is_older_than_the_request_does_not_void_an_approval_in_an_outage`,
+`new_owner_orders_a_refusal_and_the_request_by_the_client_clock`,
 `earlier_refusal_of_the_same_call_does_not_void_an_approval_in_an_outage`,
 `reply_to_a_request_has_the_ages_of_the_earlier_refusals`.

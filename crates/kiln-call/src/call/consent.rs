@@ -134,6 +134,11 @@ impl Call {
         if self.consents.pending.is_empty() {
             return;
         }
+        let played = self.playout.played;
+        if played.epoch.term == self.requester.epoch.term && played.frame_count > 0 {
+            // The clock value follows this owner's audio, so it is from no backlog.
+            (self.consents).bound_request_ages(self.first_age.0, context.client_clock_us);
+        }
         if self.consents.needs_evidence() {
             self.log_evidence(context);
         }
@@ -143,27 +148,23 @@ impl Call {
             self.append_record(kind, context);
         }
         let append = (self.consents.find_next_append(self.has_input_ended()))
-            .and_then(|append| self.defer_late_release(append, context.now));
-        // The agent first judges the caller's newest words.
-        let is_paused = append.as_ref().is_some_and(|append| {
-            append.entry.kind() == EntryKind::Release
-                && (self.consents.find_consent(append.entry.action_id))
-                    .is_some_and(PendingConsent::needs_approval)
-                && self.may_object()
-        });
+            .and_then(|append| self.defer_release(append, context.now));
         self.consents
             .sequence_client
-            .drive_append(append, is_paused, &mut self.wakeup, context);
+            .drive_append(append, &mut self.wakeup, context);
     }
 
     /// Returns what to store instead of `append`. The outage that has delayed a release may also hold back
     /// the refusal of a redial, so the release follows a successful probe by [`REFUSAL_GRACE`].
-    fn defer_late_release(&mut self, append: Append, now: Timestamp) -> Option<Append> {
+    fn defer_release(&mut self, append: Append, now: Timestamp) -> Option<Append> {
         let consent = self.consents.find_consent(append.entry.action_id)?;
-        if append.entry.kind() != EntryKind::Release
-            || !self.phase.is_line_closed()
-            || !consent.is_release_late(now)
-        {
+        let build_probe = || consent.build_append(append.entry.call_id, EntryKind::Request);
+        if append.entry.kind() != EntryKind::Release {
+            return Some(append);
+        } else if consent.needs_approval() && self.may_object() {
+            // The agent first judges the caller's newest words. Another call may refuse meanwhile.
+            return consent.script.is_some().then(build_probe);
+        } else if !self.phase.is_line_closed() || !consent.is_release_late(now) {
             return Some(append);
         }
         match consent
@@ -174,7 +175,7 @@ impl Call {
                 .wakeup
                 .has_passed(time + REFUSAL_GRACE, now)
                 .then_some(append),
-            None => Some(consent.build_append(append.entry.call_id, EntryKind::Request)),
+            None => Some(build_probe()),
         }
     }
 

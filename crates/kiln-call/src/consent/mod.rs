@@ -9,6 +9,8 @@ mod rejections;
 mod sequence_client;
 mod speech;
 
+use std::time::Duration;
+
 use kiln_consent::{Evidence, Script};
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus, Ending, Plan};
 use kiln_protocol::record::{ConsentStepKind, EpochCause, Record, StepCommitted, record::Kind};
@@ -140,6 +142,17 @@ impl Consents {
             .and_then(|step| self.find_consent_mut(step.id))
         {
             consent.requested_at = Some(now);
+            consent.max_request_age = Some((now, Duration::ZERO));
+        }
+    }
+
+    /// Bounds the ages of an earlier owner's requests. The client's clock reached `clock_us` after `time`.
+    pub fn bound_request_ages(&mut self, time: Timestamp, clock_us: u64) {
+        for consent in &mut self.pending {
+            if let Some(age_us) = (consent.request_clock_us).and_then(|us| clock_us.checked_sub(us))
+            {
+                (consent.max_request_age).get_or_insert((time, Duration::from_micros(age_us)));
+            }
         }
     }
 
@@ -187,6 +200,7 @@ impl Consents {
             if consent.stage == Stage::Deciding || consent.controls_dialogue {
                 consent.evidence.apply_record(record);
             }
+            consent.update_request_clock(record);
         }
         match record.kind.as_ref()? {
             Kind::StepCommitted(step)

@@ -5,11 +5,13 @@ use std::time::Duration;
 use kiln_consent::sequence::{self, Admission, Obstacle};
 use kiln_consent::{Evidence, PhraseClass, Script, Template};
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
-use kiln_protocol::record::{ActionReleased, ResultStored, SequenceRead, record::Kind};
+use kiln_protocol::record::{
+    ActionReleased, ConsentStepKind, Record, ResultStored, SequenceRead, record::Kind,
+};
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
 use kiln_protocol::{CallId, Timestamp};
 
-/// How long a release waits for the outcome of another action with its business key.
+/// How long a release or a refusal waits for the outcome of another action with its business key.
 const OTHER_OUTCOME_TIMEOUT: Duration = Duration::from_secs(60);
 /// A release that is unstored for this long after a hang-up may have been overtaken by a redial.
 const LATE_RELEASE_AGE: Duration = Duration::from_secs(2);
@@ -53,6 +55,10 @@ pub(crate) struct PendingConsent {
     pub sequence_length: Option<u32>,
     /// When the request was committed, unless an earlier owner did that.
     pub requested_at: Option<Timestamp>,
+    /// The client's clock at the request, while the same client feeds the log.
+    pub request_clock_us: Option<u64>,
+    /// A time, and a bound on the age of the request then.
+    pub max_request_age: Option<(Timestamp, Duration)>,
     /// When the call began to store the refusal or the release.
     pub storing_since: Option<Timestamp>,
     /// When a probe for a late release found the archive working.
@@ -76,9 +82,25 @@ impl PendingConsent {
             script,
             sequence_length: None,
             requested_at: None,
+            request_clock_us: None,
+            max_request_age: None,
             storing_since: None,
             probed_at: None,
             is_reported_delayed: false,
+        }
+    }
+
+    pub fn update_request_clock(&mut self, record: &Record) {
+        match &record.kind {
+            Some(Kind::StepCommitted(step))
+                if (step.consent).is_some_and(|step| {
+                    step.id == self.id && step.kind() == ConsentStepKind::Request
+                }) =>
+            {
+                self.request_clock_us = Some(record.client_clock_us)
+            }
+            Some(Kind::LegStarted(_) | Kind::OwnerChanged(_)) => self.request_clock_us = None,
+            _ => {}
         }
     }
 
@@ -157,7 +179,7 @@ impl PendingConsent {
         has_pending_sound: bool,
         now: Timestamp,
     ) -> Option<Kind> {
-        // A request that is already stored is the probe for a late release.
+        // A request that is already stored is the probe for a late or paused release.
         if append.entry.kind() == EntryKind::Request && self.sequence_length.is_some() {
             let release = self.build_append(append.entry.call_id, EntryKind::Release);
             if sequence::check_append(entries, &release) == Ok(Admission::Store) {
@@ -167,27 +189,29 @@ impl PendingConsent {
         }
         let id = self.id;
         let finish_action = |status| Kind::ActionFinished(self.build_result(status));
+        let has_success = (entries.iter()).any(|entry| entry.kind() == EntryKind::Success);
+        let is_outcome_overdue =
+            (self.storing_since).is_some_and(|since| now - since >= OTHER_OUTCOME_TIMEOUT);
+        let find_newest_refusing_call = |first_index: usize| {
+            (entries.iter().skip(first_index))
+                .filter(|entry| entry.kind() == EntryKind::Refusal)
+                .map(|entry| entry.call_id)
+                .max()
+        };
         let index = match sequence::check_append(entries, append) {
             Ok(Admission::Stored(index)) => index,
             Ok(Admission::Store) => return None,
-            Err(Obstacle::OtherRelease)
-                if entries
-                    .iter()
-                    .any(|entry| entry.kind() == EntryKind::Success) =>
-            {
+            Err(Obstacle::OtherRelease) if has_success => {
                 return Some(finish_action(ActionStatus::Duplicate));
             }
             // The other action may yet be rejected, so the append is repeated.
             Err(Obstacle::OtherRelease) => {
-                return (self.storing_since)
-                    .filter(|since| now - *since >= OTHER_OUTCOME_TIMEOUT)
-                    .map(|_| finish_action(ActionStatus::Parked));
+                return is_outcome_overdue.then(|| finish_action(ActionStatus::Parked));
             }
             Err(Obstacle::Refused)
                 if append.known_length > 0
-                    && (entries.iter().skip(append.known_length as usize)).any(|entry| {
-                        entry.kind() == EntryKind::Refusal && entry.call_id >= append.entry.call_id
-                    }) =>
+                    && find_newest_refusing_call(append.known_length as usize)
+                        >= Some(append.entry.call_id) =>
             {
                 return Some(finish_action(ActionStatus::Refused));
             }
@@ -199,7 +223,7 @@ impl PendingConsent {
                 // Once the answer has begun, an earlier entry may be a refusal that follows it.
                 let is_timely = !self.was_approved && !self.evidence.has_played_terms()
                     || !has_pending_sound && self.evidence.get_turns().is_empty();
-                let elapsed = self.requested_at.map(|requested_at| now - requested_at);
+                let elapsed = self.max_request_age.map(|(time, age)| age + (now - time));
                 let length = if is_timely
                     || sequence::are_refusals_older(&entries[..index], &append.entry, elapsed)
                 {
@@ -209,14 +233,31 @@ impl PendingConsent {
                 };
                 Kind::SequenceRead(SequenceRead { id, length })
             }
-            EntryKind::Refusal => match sequence::find_effective_release(&entries[..index]) {
-                Some(release) if !sequence::is_same_action(release, &append.entry) => {
-                    finish_action(ActionStatus::Duplicate)
+            EntryKind::Refusal => match sequence::find_effective_release(entries) {
+                Some(release)
+                    if entries[..index].contains(release)
+                        && !sequence::is_same_action(release, &append.entry) =>
+                {
+                    // Another call that has not used its release retracts it when it reads this refusal.
+                    let is_sent = has_success
+                        || release.call_id == append.entry.call_id
+                        || release.operator.is_some()
+                        || is_outcome_overdue;
+                    is_sent.then(|| finish_action(ActionStatus::Duplicate))?
                 }
                 // The action's own release is unused, and a retraction follows.
                 _ => finish_action(ActionStatus::Refused),
             },
-            EntryKind::Release => Kind::ActionReleased(ActionReleased { id }),
+            EntryKind::Release => {
+                match find_newest_refusing_call(index).filter(|_| self.script.is_some()) {
+                    None => Kind::ActionReleased(ActionReleased { id }),
+                    Some(call_id) if call_id >= append.entry.call_id => {
+                        finish_action(ActionStatus::Refused)
+                    }
+                    // An earlier call's refusal may be older than this approval.
+                    Some(_) => finish_action(ActionStatus::Parked),
+                }
+            }
             _ => Kind::ResultStored(ResultStored { id }),
         })
     }

@@ -21,12 +21,10 @@ struct PendingAppend {
 }
 
 impl SequenceClient {
-    /// Sends `append` if it is new or overdue, and abandons any other. While `is_paused`, only the reply
-    /// to an earlier attempt is awaited.
+    /// Sends `append` if it is new or overdue, and abandons any other.
     pub fn drive_append(
         &mut self,
         append: Option<Append>,
-        is_paused: bool,
         wakeup: &mut Wakeup,
         context: &mut Context,
     ) {
@@ -39,7 +37,7 @@ impl SequenceClient {
                 })
             });
         }
-        let Some(pending) = self.0.as_mut().filter(|_| !is_paused) else {
+        let Some(pending) = &mut self.0 else {
             return;
         };
         while wakeup.has_passed(pending.deadline, context.now) {

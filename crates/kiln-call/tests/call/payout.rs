@@ -205,19 +205,31 @@ fn withdrawal_while_the_payout_is_in_flight_is_answered_and_noted() {
 }
 
 #[test]
-fn withdrawal_during_a_slow_release_stops_the_payout_or_is_noted() {
-    for delay_ms in (4_000..8_400).step_by(200) {
+fn withdrawal_during_a_slow_release_is_noted_and_stops_an_unsent_payout() {
+    // A refusal that stops the payout is noted only if it has a reason.
+    let refusals = [("no stop", false), ("no my account is closed", true)];
+    let delays_ms = (4_000..8_400).step_by(200);
+    for (delay_ms, (text, has_reason)) in
+        delays_ms.flat_map(|ms| refusals.map(|refusal| (ms, refusal)))
+    {
         let mut session = Session::start_at_approval();
         session.host.sequence_delay = Duration::from_secs(4);
         session.send_silence(delay_ms);
         let is_sent = session.is_payout_released();
-        session.say_sentence("no stop");
+        assert_eq!(is_sent, delay_ms >= 7_400, "{delay_ms} ms");
+        session.say_sentence(text);
         session.send_silence(15_000);
+        let expected = if is_sent { Succeeded } else { Refused };
+        assert!(
+            session.list_payout_statuses().contains(&expected),
+            "{delay_ms} ms"
+        );
         assert_eq!(session.finish_call(), u64::from(is_sent), "{delay_ms} ms");
         let mut ledger = session.host.stages.ledger.iter();
-        assert!(
-            !is_sent || ledger.any(|entry| entry.request.body.contains("no stop")),
-            "{delay_ms} ms"
+        assert_eq!(
+            ledger.any(|entry| entry.request.body.contains(text)),
+            is_sent || has_reason,
+            "{text:?} after {delay_ms} ms"
         );
     }
 }

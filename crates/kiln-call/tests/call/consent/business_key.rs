@@ -269,17 +269,52 @@ fn agent_receives_the_words_of_a_refusal_once() {
     }
 }
 
-#[test]
-#[should_panic(expected = "an old refusal voided the approval")]
-fn known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outage() {
+/// Approves in an outage, on a business key whose refusal is `age_ms` old when the archive returns.
+fn approve_after_refusal(age_ms: u64) -> Session {
     let first = start_call();
     refuse_on_redial(&first);
     let mut redial = start_redial(&start_redial(&first));
-    redial.host.refusal_age_ms = Some(3_600_000);
+    redial.host.refusal_age_ms = Some(age_ms);
     redial.host.archive.is_unavailable = true;
     redial.take_turn("payout");
     redial.say_sentence("yes");
     redial.wait_for_words("Anything else?");
+    redial
+}
+
+#[test]
+fn new_owner_orders_a_refusal_and_the_request_by_the_client_clock() {
+    // The archive returns 30 to 35 s after the request, plus `outage_ms`.
+    for (age_ms, outage_ms, has_new_client, is_paid) in [
+        (45_000, 0, false, true),
+        (30_000, 0, false, false),
+        (45_000, 14_000, false, false),
+        (3_600_000, 0, true, false),
+    ] {
+        let mut redial = approve_after_refusal(age_ms);
+        redial.skip_time(outage_ms);
+        if has_new_client {
+            redial.host.replace_gateway();
+        } else {
+            redial.host.take_over(true, false);
+        }
+        redial.take_turn("the carpet in the hall is ruined");
+        redial.send_silence(2_000);
+        redial.host.archive.is_unavailable = false;
+        let statuses = redial.settle_call();
+        assert_eq!(
+            statuses.contains(&Succeeded),
+            is_paid,
+            "{age_ms} ms, {outage_ms} ms"
+        );
+    }
+}
+
+/// A new owner that has played nothing to the same client has only wall clocks.
+#[test]
+#[should_panic(expected = "an old refusal voided the approval")]
+fn known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outage() {
+    let mut redial = approve_after_refusal(3_600_000);
     redial.host.take_over(true, false);
     redial.host.archive.is_unavailable = false;
     let statuses = redial.close_call(CloseReason::CallerHungUp);
@@ -290,6 +325,19 @@ fn known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outa
     );
 }
 
+/// Starts a call whose action is sent, and gets `status` after 10 s.
+fn start_with_unfinished_release(status: ToolStatus) -> Session {
+    let mut session = start_in_hold();
+    session.host.rewrite_response = Box::new(move |response| {
+        if let response::Kind::Tool(response) = response {
+            response.set_status(status);
+        }
+    });
+    session.inject_fault(is_tool_response, 1, Delivery::Delay(10_000));
+    session.wait_until(Session::is_payout_released);
+    session
+}
+
 #[test]
 fn approval_beside_an_unfinished_release_follows_its_outcome() {
     for (status, expected) in [
@@ -297,14 +345,7 @@ fn approval_beside_an_unfinished_release_follows_its_outcome() {
         (ToolStatus::Rejected, vec![Succeeded]),
         (ToolStatus::NeedsOperator, vec![Delayed, Parked]),
     ] {
-        let mut first = start_in_hold();
-        first.host.rewrite_response = Box::new(move |response| {
-            if let response::Kind::Tool(response) = response {
-                response.set_status(status);
-            }
-        });
-        first.inject_fault(is_tool_response, 1, Delivery::Delay(10_000));
-        first.wait_until(Session::is_payout_released);
+        let mut first = start_with_unfinished_release(status);
         let mut redial = start_redial(&first);
         redial.take_turn("payout");
         redial.say_sentence("yes");
@@ -328,6 +369,60 @@ fn paused_release_waits_for_the_next_plan_and_is_parked_at_a_hang_up() {
         assert!(!session.is_payout_released());
         answer.map(|text| session.take_turn(text));
         assert_eq!(session.settle_call(), [Delayed, expected]);
+    }
+}
+
+/// Starts a call whose release is stored and unused, because the agent has asked what the caller meant.
+fn start_with_paused_release() -> Session {
+    let mut session = start_in_hold();
+    session.host.sequence_delay = Duration::from_secs(60);
+    session.send_silence(4_000);
+    session.take_turn("i spoke too soon");
+    session.host.sequence_delay = Duration::from_millis(30);
+    session
+}
+
+#[test]
+fn refusal_on_another_call_cancels_a_paused_release() {
+    for has_takeover in [false, true] {
+        let mut first = start_with_paused_release();
+        if has_takeover {
+            first.host.take_over(true, false);
+        }
+        let mut redial = start_redial(&first);
+        let start = redial.get_time();
+        redial.take_turn("cancellation");
+        first.wait_for_words("That is cancelled.");
+        assert_eq!(first.settle_call(), [Refused]);
+        assert_eq!(redial.settle_call(), [Refused]);
+        assert_contains(&redial.get_heard_text(start), "That is cancelled.");
+    }
+}
+
+#[test]
+fn stored_release_is_not_used_after_a_refusal_on_another_call() {
+    let mut first = start_in_hold();
+    first.host.sequence_delay = Duration::from_secs(60);
+    first.send_silence(4_000);
+    start_redial(&first).take_turn("cancellation");
+    first.host.sequence_delay = Duration::from_millis(30);
+    first.host.take_over(true, false);
+    assert_eq!(first.settle_call(), [Refused]);
+}
+
+#[test]
+fn refusal_beside_an_unfinished_release_follows_its_outcome() {
+    for (status, expected) in [
+        (ToolStatus::Succeeded, vec![Duplicate]),
+        (ToolStatus::Rejected, vec![Refused]),
+        (ToolStatus::NeedsOperator, vec![Delayed, Duplicate]),
+    ] {
+        let mut first = start_with_unfinished_release(status);
+        let mut redial = start_redial(&first);
+        redial.take_turn("cancellation");
+        first.send_silence(12_000);
+        redial.send_silence(70_000);
+        assert_eq!(redial.close_call(CloseReason::CallerHungUp), expected);
     }
 }
 
