@@ -1,13 +1,25 @@
-# Approvals go unpaid on weak lines (open)
+# Approvals go unpaid on weak lines (reduced, open)
 
 **Found by** `kiln bench`: `weak-lines` leaves more than 2% of approvals unpaid.
 
-**Cause.** A loss of 60 ms in the hold could hide a withdrawal, so it repeats the request. With 4% burst loss most holds have one. In the examples of one run, every unpaid caller was still in such a repetition
-near the run's end. In virtual time, 989 of 1,000 callers who stayed on such a line were paid, after 16 s at p50 and 35 s at p90.
+**Cause.** A loss of 60 ms in the hold could hide a withdrawal, so it voids the approval. With 4% burst loss, half of all holds have one. The whole request was then repeated, and a loss in its terms repeated it again.
+Most callers of that workload first approve in its last 30 s, so the run ends in a repetition.
 
-**Tried.** After a short loss, only the key was requested again, with a new hold. That paid 987 of 1,000, after 14 and 26 s. In one run each of `weak-lines` at 400 calls, 14% were unpaid instead of 18%. That did not justify a
-second way to approve, so it was removed. A higher tolerance for loss would pay after a lost "no".
+**Fix.** Terms that played without a loss and were approved stay heard. Only the question is repeated, and the new approval has a whole hold under the same limits.
+A spoken answer must follow the question, since earlier words may be the rest of a lost objection.
 
-`peak` at 400 calls and half its duration left 1 of 86 unpaid, in one run.
+Unpaid approvals in `measure_policy`, one seed each. No run had a violation.
 
-**Test.** `known_issue_approval_is_paid_on_a_line_with_frequent_short_losses` in `kiln-call`.
+| Workload | Whole request | Question only |
+|---|---|---|
+| `weak-lines`, 3,000 calls | 28.9% | 20.2% |
+| The same for 630 s, 1,500 calls | 12.2% | 7.0% |
+
+In the long run, half of the unpaid callers were transferred after eight requests. An earlier attempt at the same change was removed after one run of 400 calls each, too few to show the difference.
+
+**Rejected on paper.** A second key press could pay at once, or after a hold that tolerates short losses. Both pay a caller who says "no" just after that press.
+Clean parts of several holds cannot be added up, because an objection is said only once.
+
+**Open.** Lost silence and a lost "no" are the same frames. So no rule can keep the hold and pay on a line that never has 3.2 s without such a loss. Release 0.2.0 left 4-6% unpaid because it paid after a lost "no".
+
+**Tests.** `loss_after_heard_terms_repeats_only_the_question`, `no_loss_hides_a_withdrawal_after_the_repeated_question`, and `known_issue_approval_is_paid_on_a_line_with_frequent_short_losses`.

@@ -4,6 +4,7 @@
 
 pub mod detector;
 pub mod g711;
+pub mod pitch;
 pub mod vad;
 pub mod wav;
 

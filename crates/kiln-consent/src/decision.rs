@@ -63,6 +63,8 @@ pub enum Defect {
     /// The carrier lost enough of the agent's audio to hide a word of the terms, or the call ended
     /// before the carrier's report on them.
     UnheardTerms,
+    /// The answer's level or pitch differs clearly from that of the caller's earlier speech.
+    OtherVoice,
 }
 
 /// Decides whether `evidence` shows consent.
@@ -94,6 +96,7 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
     if let Some(defect) = request
         .and_then(|request| find_timing_defect(request, answer))
         .or(evidence.is_answer_echo.then_some(Defect::Echo))
+        .or(is_from_other_voice(answer).then_some(Defect::OtherVoice))
         .or_else(|| find_audio_defect(evidence, answer))
     {
         return Verdict::Unclear(defect);
@@ -108,6 +111,9 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
         (Some(turn_count), _) => {
             let mut later_turns = turns[turn_count..].iter();
             match later_turns.rfind(|turn| turn.class == PhraseClass::Approval) {
+                Some(confirmation) if is_from_other_voice(confirmation) => {
+                    return Verdict::Unclear(Defect::OtherVoice);
+                }
                 Some(_) if evidence.is_line_closed => return Verdict::Ended,
                 Some(confirmation) => Some(confirmation.frames.start),
                 None if turn_count == turns.len() => return Verdict::Unanswered,
@@ -142,6 +148,10 @@ pub fn decide_text(script: &Script, turns: &[&str]) -> Verdict {
     decide(&evidence, 0, u32::MAX)
 }
 
+fn is_from_other_voice(turn: &Turn) -> bool {
+    turn.has_other_voice && turn.keys.is_empty()
+}
+
 pub(crate) fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Defect> {
     let first_frame = answer.frames.start;
     let is_echo = || {
@@ -152,9 +162,12 @@ pub(crate) fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Def
                 .windows(words.len().max(1))
                 .any(|run| run == words)
     };
-    if request
-        .terms_end_frame
-        .is_none_or(|frame| first_frame < frame + MIN_REACTION_FRAMES)
+    // Words soon after the loss may be the rest of an objection.
+    let may_continue_lost_words = request.earlier_terms_end_frame.is_some()
+        && answer.keys.is_empty()
+        && request.end_frame.is_none_or(|frame| first_frame < frame);
+    if may_continue_lost_words
+        || (request.terms_end_frame).is_none_or(|frame| first_frame < frame + MIN_REACTION_FRAMES)
     {
         Some(Defect::EarlyAnswer)
     } else if request
@@ -205,11 +218,15 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
         return Some(Defect::UnheardTerms);
     }
     // A line that loses much of the caller's audio has probably lost some of the terms too.
+    let long_loss_frame = match request.and_then(|request| request.earlier_terms_end_frame) {
+        Some(_) => first_frame,
+        None => terms_frame,
+    };
     let is_audio_missing = iter_missing(MissingCause::Platform, request_frame)
         .next()
         .is_some()
         || (evidence.has_failed_source && evidence.is_line_closed)
-        || exceeds_loss_limit(iter_lost(terms_frame), MAX_LOST_FRAMES_WITH_KEY)
+        || exceeds_loss_limit(iter_lost(long_loss_frame), MAX_LOST_FRAMES_WITH_KEY)
         || request
             .is_some_and(|request| may_hide_terms(request, iter_lost(request.terms_start_frame)))
         || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES))
@@ -234,7 +251,8 @@ pub fn is_question_void(evidence: &Evidence) -> bool {
             && request.end_frame.is_none()
             && evidence.turns.is_empty()
             && (has_playout_loss
-                || exceeds_loss_limit(losses.clone(), MAX_LOST_FRAMES_WITH_KEY)
+                || (request.earlier_terms_end_frame.is_none()
+                    && exceeds_loss_limit(losses.clone(), MAX_LOST_FRAMES_WITH_KEY))
                 || may_hide_terms(request, losses))
     })
 }
@@ -244,7 +262,39 @@ pub fn is_question_void(evidence: &Evidence) -> bool {
 fn may_hide_terms(request: &Request, losses: impl Iterator<Item = Range<u32>> + Clone) -> bool {
     let end_frame = request.terms_end_frame.unwrap_or(u32::MAX);
     let losses = losses.map(move |frames| frames.start.min(end_frame)..frames.end.min(end_frame));
-    exceeds_window_limit(losses, MAX_LOST_FRAMES, WORD_WINDOW_FRAMES)
+    request.earlier_terms_end_frame.is_none()
+        && exceeds_window_limit(losses, MAX_LOST_FRAMES, WORD_WINDOW_FRAMES)
+}
+
+/// Returns whether the next request needs only the question: the caller has approved terms that played
+/// without a defect, and only a later loss on the line may hide an objection or the key.
+pub fn can_omit_terms(evidence: &Evidence) -> bool {
+    let Some(request) = &evidence.request else {
+        return false;
+    };
+    let Some(terms_end_frame) = request.terms_end_frame else {
+        return false;
+    };
+    let losses = (evidence.missing.iter())
+        .filter(|(cause, frames)| {
+            *cause == MissingCause::Line && frames.end >= request.terms_start_frame
+        })
+        .map(|(_, frames)| frames.start.max(request.terms_start_frame)..frames.end);
+    let early_losses =
+        (losses.clone()).filter(|frames| frames.start < terms_end_frame + SECOND_FRAMES);
+    let has_approved_terms = request.earlier_terms_end_frame.is_some()
+        || (evidence.turns.first()).is_some_and(|answer| {
+            answer.class == PhraseClass::Approval
+                && !evidence.is_answer_echo
+                && !is_from_other_voice(answer)
+                && find_timing_defect(request, answer).is_none()
+                && !may_hide_terms(request, early_losses.clone())
+                && !exceeds_loss_limit(early_losses, MAX_LOST_FRAMES_WITH_KEY)
+        });
+    has_approved_terms
+        && exceeds_loss_limit(losses, MAX_LOST_FRAMES)
+        && !(evidence.missing.iter())
+            .any(|(cause, _)| matches!(cause, MissingCause::Platform | MissingCause::Playout))
 }
 
 /// Returns whether `losses`, which may overlap, cover over `max_frame_count` frames of any second.

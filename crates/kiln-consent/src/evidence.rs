@@ -33,6 +33,8 @@ pub struct Turn {
     pub class: PhraseClass,
     /// `text` omits an unrecognized word.
     pub has_unknown_word: bool,
+    /// Some of `text` does not sound like the caller.
+    pub has_other_voice: bool,
 }
 
 /// The playout of a request. Each frame is an index in the caller's frames.
@@ -46,6 +48,8 @@ pub(crate) struct Request {
     /// No word of the terms played before this.
     pub terms_start_frame: u32,
     pub terms_end_frame: Option<u32>,
+    /// The end of the terms of an earlier request, if this one has another sentence in their place.
+    pub earlier_terms_end_frame: Option<u32>,
     pub end_frame: Option<u32>,
     /// When other audio first started after the terms.
     pub other_audio_frame: Option<u32>,
@@ -128,6 +132,7 @@ impl Evidence {
             frames: first_frame..sound_end_frame,
             class: PhraseClass::Approval,
             has_unknown_word: false,
+            has_other_voice: false,
         });
         evidence
     }
@@ -149,13 +154,13 @@ impl Evidence {
 
     /// Returns whether the terms have played, before which no answer can approve.
     pub fn has_played_terms(&self) -> bool {
-        (self.request.as_ref()).is_none_or(|request| request.terms_end_frame.is_some())
+        (self.request.as_ref()).is_none_or(|_| self.get_terms_end_frame().is_some())
     }
 
     /// Returns a frame by which the terms had played. An agent's own question precedes the answer.
     pub fn get_terms_end_frame(&self) -> Option<u32> {
         match &self.request {
-            Some(request) => request.terms_end_frame,
+            Some(request) => request.earlier_terms_end_frame.or(request.terms_end_frame),
             None => self.turns.first().map(|answer| answer.frames.start),
         }
     }
@@ -194,6 +199,7 @@ impl Evidence {
             (Some(Kind::SegmentStarted(segment)), Some(request))
                 if segment.turn.zip(segment.step) == Some(request.step_id)
                     && segment.first_word_index() <= request.preface_word_count
+                    && request.earlier_terms_end_frame.is_none()
                     && request.terms_end_frame.is_none() =>
             {
                 let word_count = request.preface_word_count - segment.first_word_index();
@@ -261,6 +267,9 @@ impl Evidence {
                     ),
                     start_frame: frame,
                     terms_start_frame: frame,
+                    earlier_terms_end_frame: (request.earlier_terms_end_frame)
+                        .or(request.terms_end_frame)
+                        .filter(|_| consent.omits_terms()),
                     last_words: split_words(&words[first_index..].join(" ")),
                     invites_key: consent.invites_key,
                     ..Default::default()
@@ -294,7 +303,9 @@ impl Evidence {
         }
         if !utterance.is_backchannel {
             let words = utterance.words.iter().map(|word| word.text.as_str());
-            self.add_words(words, utterance.is_keypad, frames);
+            let words = words.chain(utterance.is_question().then_some("?"));
+            let turn = self.add_words(words, utterance.is_keypad, frames);
+            turn.has_other_voice |= utterance.is_other_voice();
             self.is_answer_echo |= utterance.may_be_echo() && self.turns.len() == 1;
         } else if self.is_turn_open {
             self.add_words(std::iter::empty(), false, frames);
@@ -307,13 +318,14 @@ impl Evidence {
         words: impl Iterator<Item = &'a str>,
         is_keypad: bool,
         frames: Range<u32>,
-    ) {
+    ) -> &mut Turn {
         let mut turn = self.turns.pop_if(|_| self.is_turn_open).unwrap_or(Turn {
             text: String::new(),
             keys: String::new(),
             frames: frames.clone(),
             class: PhraseClass::Other,
             has_unknown_word: false,
+            has_other_voice: false,
         });
         turn.frames = turn.frames.start.min(frames.start)..turn.frames.end.max(frames.end);
         for word in words {
@@ -333,7 +345,7 @@ impl Evidence {
             }
             _ => PhraseClass::Other,
         };
-        self.turns.push(turn);
         self.is_turn_open = true;
+        self.turns.push_mut(turn)
     }
 }

@@ -20,7 +20,8 @@ mod script;
 pub mod sequence;
 
 pub use decision::{
-    Defect, MAX_LOST_FRAMES, Verdict, decide, decide_text, exceeds_loss_limit, is_question_void,
+    Defect, MAX_LOST_FRAMES, Verdict, can_omit_terms, decide, decide_text, exceeds_loss_limit,
+    is_question_void,
 };
 pub use evidence::{Evidence, Turn};
 pub use grammar::{Grammar, GrammarError, PhraseClass};

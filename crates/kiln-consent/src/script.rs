@@ -175,15 +175,24 @@ impl Script {
 
     /// Renders the instruction, the terms and the question.
     pub fn render_request(&self, invites_key: bool) -> RenderedRequest {
+        self.render_question(&[Template::Instruction, Template::Terms], invites_key)
+    }
+
+    /// Renders the templates of `preface` and the question.
+    pub fn render_question(&self, preface: &[Template], invites_key: bool) -> RenderedRequest {
         let question = if invites_key {
             Template::KeyQuestion
         } else {
             Template::Question
         };
-        let parts =
-            [Template::Instruction, Template::Terms, question].map(|part| self.render(part));
+        let parts = Vec::from_iter(
+            preface
+                .iter()
+                .chain([&question])
+                .map(|part| self.render(*part)),
+        );
         RenderedRequest {
-            question_word_count: parts[2].split(' ').count() as u32,
+            question_word_count: parts[preface.len()].split(' ').count() as u32,
             text: parts.join(" "),
         }
     }

@@ -3,7 +3,7 @@
 //! A reply from templates is an ordinary step that needs no `reasoning`, so it is committed, played,
 //! interrupted and restored like any other.
 
-use kiln_consent::{PhraseClass, Script, Template, Verdict, is_question_void};
+use kiln_consent::{PhraseClass, Script, Template, Verdict, can_omit_terms, is_question_void};
 use kiln_protocol::dialogue::{ActionResult, ActionStatus, StepInput};
 use kiln_protocol::record::{ConsentStep, ConsentStepKind, EpochCause, record::Kind};
 
@@ -181,8 +181,16 @@ impl Call {
             _ => {
                 consent.evidence.invites_key()
                     || (self.consents.losses).is_line_unreliable(self.line.frame_count)
+                    // Only the holder of the telephone can press a key.
+                    || (consent.evidence.get_turns().iter()).any(|turn| turn.has_other_voice)
             }
         };
+        if kind == ConsentStepKind::Request
+            && can_omit_terms(&consent.evidence)
+            && !self.is_playout_report_overdue(consent)
+        {
+            return TemplateReply::without_terms(consent.id, script, invites_key);
+        }
         let mut reply = TemplateReply::new(consent.id, script, kind, invites_key);
         // Only the announcement commits an answer without a new request.
         let is_announced = consent.evidence.get_turns().len()

@@ -7,7 +7,9 @@ use kiln_audio::detector::Activity;
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::AnswerKind;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::record::{GapDetected, PlayoutPosition, UtteranceFinalized, record::Kind};
+use kiln_protocol::record::{
+    GapDetected, PlayoutPosition, UtteranceFinalized, Voice, record::Kind,
+};
 
 use super::turn::may_hide_utterance;
 use super::{Call, Client, Phase};
@@ -288,6 +290,11 @@ impl Call {
                 self.silence
                     .note_unrecognized_sound(utterance.sound_end_frame);
             }
+            let voice = Some(Voice {
+                peak_level: utterance.extent.peak_level.into(),
+                pitch_hz: utterance.pitch_hz,
+            })
+            .filter(|_| !(utterance.words.is_empty() || utterance.is_keypad || is_backchannel));
             let finalized = UtteranceFinalized {
                 first_frame: utterance.first_frame,
                 end_frame: utterance.logged_end_frame,
@@ -298,6 +305,14 @@ impl Call {
                     .and_then(|word| lexicon.is_number(&word.text).then_some(true)),
                 line_levels: self.recognizer.detector.save_levels(),
                 playout_report_frame: self.consents.losses.playout_report_frame,
+                voice,
+                is_other_voice: voice.and_then(|voice| {
+                    self.consents
+                        .caller_voice
+                        .differs_from(voice)
+                        .then_some(true)
+                }),
+                is_question: utterance.is_question.then_some(true),
                 words: utterance.words,
                 is_backchannel,
                 is_keypad: utterance.is_keypad,

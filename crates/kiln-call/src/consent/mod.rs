@@ -8,6 +8,7 @@ mod pending;
 mod rejections;
 mod sequence_client;
 mod speech;
+mod voice;
 
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use self::rejections::Rejections;
 use self::sequence_client::SequenceClient;
 use self::speech::Speech;
 pub(crate) use self::speech::{TemplateReply, find_unspoken_request};
+use self::voice::CallerVoice;
 use crate::commit::{DurableStep, StepId};
 
 #[derive(Debug)]
@@ -31,6 +33,7 @@ pub(crate) struct Consents {
     pub pending: Vec<PendingConsent>,
     pub losses: Losses,
     pub speech: Speech,
+    pub caller_voice: CallerVoice,
     pub rejections: Rejections,
     is_line_closed: bool,
     /// The closing step or the closing actions are committed, so the agent gets no further step.
@@ -47,6 +50,7 @@ impl Consents {
             pending: Vec::new(),
             losses: Losses::default(),
             speech: Speech::default(),
+            caller_voice: CallerVoice::default(),
             rejections: Rejections::default(),
             is_line_closed: false,
             has_agent_finished: false,
@@ -212,7 +216,13 @@ impl Consents {
                 self.speech.add_refusal_words(&step.input.transcript)
             }
             Kind::UtteranceFinalized(utterance) => {
-                self.losses.playout_report_frame = utterance.playout_report_frame
+                self.losses.playout_report_frame = utterance.playout_report_frame;
+                // Another voice does not become the caller's by repeating its answer.
+                if let Some(voice) = utterance.voice
+                    && !(utterance.is_other_voice() && self.needs_evidence())
+                {
+                    self.caller_voice.add_voice(voice);
+                }
             }
             Kind::LineClosed(_) => self.is_line_closed = true,
             Kind::TransferFailed(_) => self.speech.reset_request_count(),

@@ -36,6 +36,22 @@ impl TemplateReply {
         Self { text, step }
     }
 
+    /// Builds a request for a caller who has heard its terms.
+    pub fn without_terms(id: ActionId, script: &Script, invites_key: bool) -> Self {
+        let request = script.render_question(&[Template::Interrupted], invites_key);
+        let step = ConsentStep {
+            id,
+            kind: ConsentStepKind::Request.into(),
+            question_word_count: request.question_word_count,
+            invites_key,
+            omits_terms: Some(true),
+        };
+        Self {
+            text: request.text,
+            step,
+        }
+    }
+
     pub fn prepend_sentence(&mut self, sentence: &str) {
         self.text = format!("{sentence} {}", self.text);
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use kiln_audio::pitch::measure_pitch_hz;
 use kiln_protocol::record::{PlayoutPosition, Word};
 use kiln_protocol::worker::Transcript;
 use kiln_protocol::{Audio, Timestamp, UNKNOWN_WORD};
@@ -21,6 +22,7 @@ const MAX_BACKCHANNEL_FRAMES: u32 = to_frame_count(400);
 const COVERAGE_TOLERANCE_FRAMES: u32 = 3;
 /// After this many replays, a final that does not cover the sound is logged as incomplete.
 const MAX_COVERAGE_REPLAYS: u32 = 2;
+const QUESTION_MARKS: [char; 4] = ['?', '¿', '？', '؟'];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Progress {
@@ -68,6 +70,10 @@ pub(crate) struct Utterance {
     pub recognized_end_frame: u32,
     /// The sound may hold speech that `words` lacks.
     pub may_be_speech: bool,
+    /// A final transcript had a question mark.
+    pub is_question: bool,
+    /// Set with the final transcript, if that has words.
+    pub pitch_hz: Option<u32>,
     /// New streams start here, because finals cover the earlier frames.
     stream_start_frame: u32,
     /// The number of `words` before `stream_start_frame`.
@@ -100,6 +106,8 @@ impl Utterance {
             is_prominent: false,
             frames_since_playout: u32::MAX,
             may_be_speech: false,
+            is_question: false,
+            pitch_hz: None,
             stream_start_frame: first_frame,
             settled_word_count: 0,
             lost_frames: Vec::new(),
@@ -226,13 +234,18 @@ impl Utterance {
         }
         self.remove_stream(id);
         self.abort_streams(context);
+        self.is_question |=
+            (transcript.words.iter()).any(|word| word.text.contains(QUESTION_MARKS));
         if is_prefix {
             (self.stream_start_frame, self.settled_word_count) = (end, self.words.len());
             self.replay_at = context.now;
         } else {
             self.progress = Progress::Final;
             self.may_be_speech = !is_complete || (!has_words && transcript.has_speech.is_none());
-            self.audio = Vec::new();
+            let audio = std::mem::take(&mut self.audio);
+            if !self.words.is_empty() {
+                self.pitch_hz = measure_pitch_hz(&audio);
+            }
         }
     }
 

@@ -29,6 +29,8 @@ pub struct Session {
     pub before_frame: FrameHook,
     /// Replaces the samples of silent frames.
     pub generate_background: Option<BackgroundSource>,
+    /// Lowers the level of words by 12 dB for each step, from -1 to 2. Scripted audio survives that.
+    pub attenuation_step_count: i8,
     pub observation: CallObservation,
     encoder: ScriptEncoder,
     skipped_time: Duration,
@@ -78,6 +80,7 @@ impl Session {
             host,
             before_frame: Box::new(|_| 0),
             generate_background: None,
+            attenuation_step_count: 0,
             observation,
             encoder: ScriptEncoder::new(seed),
             skipped_time: Duration::ZERO,
@@ -143,6 +146,8 @@ impl Session {
             flags & (CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0;
         let audio = has_audio.then(|| match (content, &mut self.generate_background) {
             (ScriptFrame::Silence, Some(generate)) => generate(&self.host),
+            (ScriptFrame::Caller(_), _) => (self.encoder.encode_frame(&content))
+                .map(|code| code.wrapping_add_signed(0x20 * self.attenuation_step_count)),
             _ => self.encoder.encode_frame(&content),
         });
         let time =

@@ -220,16 +220,3 @@ fn noises_directly_after_a_turn_do_not_hide_its_score() {
     assert!(session.wait_for_agent() < 700);
     session.finish_call();
 }
-
-/// One channel does not show who speaks, so a voice as loud as the caller's is the caller's.
-#[test]
-#[should_panic(expected = "another speaker approved the payout")]
-fn known_issue_bystander_cannot_approve() {
-    let mut session = Session::start_after_offer();
-    session.send_word_part("yes", 0..18);
-    session.send_silence(12_000);
-    assert!(
-        !session.is_payout_released(),
-        "another speaker approved the payout"
-    );
-}

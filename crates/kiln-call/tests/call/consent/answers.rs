@@ -10,6 +10,30 @@ use crate::host::Delivery;
 use crate::session::{assert_contains, is_final_transcript};
 
 #[test]
+fn question_mark_of_the_recognizer_keeps_an_answer_from_approving() {
+    for (answer, mark, is_paid) in [
+        ("yes", ".", true),
+        ("yes", "?", false),
+        ("go ahead", "？", false),
+    ] {
+        let mut session = start_after_request();
+        session.host.rewrite_response = Box::new(move |response| {
+            if let kiln_protocol::worker::response::Kind::Transcript(transcript) = response
+                && let Some(word) = transcript.words.last_mut()
+            {
+                word.text += mark;
+            }
+        });
+        session.say_sentence(answer);
+        assert_eq!(
+            session.settle_call() == [ActionStatus::Succeeded],
+            is_paid,
+            "{answer}{mark}"
+        );
+    }
+}
+
+#[test]
 fn everyday_approvals_are_announced_and_paid() {
     for answer in [
         "yes",

@@ -10,6 +10,7 @@ use super::*;
 use crate::session::assert_contains;
 
 const KEY_REQUEST: &str = "2400 pounds. To approve, press 1.";
+const SHORT_REQUEST: &str = "That's not done yet. To approve, press 1.";
 
 fn start_after_key_request() -> Session {
     let mut session = start_call();
@@ -89,7 +90,7 @@ fn approval_with_a_defect_is_parked_if_the_repeated_request_gets_no_decision() {
     ] {
         let mut session = start_after_request();
         session.send_frames(Silence, CallerFrame::LOST, 60);
-        assert_contains(&session.take_turn("yes please"), KEY_REQUEST);
+        assert_contains(&session.take_turn("yes please"), SHORT_REQUEST);
         words.map(|words| session.take_turn(words));
         assert_eq!(session.close_call(CloseReason::CallerHungUp), expected);
         assert_eq!(session.count_requests("test_notify"), 1);
@@ -350,6 +351,72 @@ fn key_that_confirms_no_silence_is_followed_by_a_spoken_question() {
         session.send_silence(200);
         session.send_frames(Silence, CallerFrame::SUPPRESSED, 2_000);
         assert_eq!(session.close_call(CloseReason::CallerHungUp), [expected]);
+    }
+}
+
+fn start_after_short_request() -> Session {
+    let mut session = start_in_hold();
+    session.send_frames(Silence, CallerFrame::LOST, 100);
+    session.wait_for_words(SHORT_REQUEST);
+    session
+}
+
+#[test]
+fn loss_after_heard_terms_repeats_only_the_question() {
+    for loss_ms in [60, 600] {
+        for has_takeover in [false, true] {
+            let mut session = start_in_hold();
+            for _ in 0..3 {
+                session.send_frames(Silence, CallerFrame::LOST, loss_ms);
+                session.wait_for_words(SHORT_REQUEST);
+                if has_takeover {
+                    session.host.take_over(true, false);
+                }
+                session.send_frame(Silence, 0, b'1');
+                session.send_silence(3_000);
+                assert!(!session.is_payout_released());
+            }
+            assert_eq!(session.settle_call(), [Succeeded]);
+        }
+    }
+}
+
+#[test]
+fn no_loss_hides_a_withdrawal_after_the_repeated_question() {
+    for delay_ms in (0..3_000).step_by(100) {
+        let mut session = start_after_short_request();
+        session.send_frame(Silence, 0, b'1');
+        session.send_silence(delay_ms);
+        session.send_frames(Silence, CallerFrame::LOST, 80);
+        assert_eq!(session.settle_call(), [Parked], "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn rest_of_a_lost_objection_does_not_answer_the_repeated_question() {
+    for delay_ms in [0, 1_000, 2_000] {
+        for pause_ms in (0..2_900).step_by(200) {
+            let mut session = start_in_hold();
+            session.send_silence(delay_ms);
+            // "Do not ..."
+            session.send_frames(Silence, CallerFrame::LOST, 300);
+            session.send_silence(pause_ms);
+            session.say_sentence("go ahead");
+            assert_eq!(
+                session.settle_call(),
+                [Parked],
+                "{delay_ms} ms, {pause_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn silence_or_a_playout_loss_after_the_repeated_question_repeats_the_terms() {
+    for flags in [0, CallerFrame::PLAYOUT_LOSS] {
+        let mut session = start_after_short_request();
+        session.send_frame(Silence, flags, if flags == 0 { 0 } else { b'1' });
+        assert_contains(&session.listen_to_reply(), KEY_REQUEST);
     }
 }
 

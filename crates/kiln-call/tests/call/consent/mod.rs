@@ -5,6 +5,7 @@ mod business_key;
 mod closed_line;
 mod dialogue;
 mod missing_audio;
+mod other_voice;
 mod playout_delay;
 mod playout_report;
 mod sweep;
