@@ -38,6 +38,29 @@ wording, and a third of new harmless remarks cost a question. Each set was then 
 Most wrong turns in `third` had a word about the loss beside the objection ("the builder's insurers are paying"). So words about insurance and payment need an explanation
 in any clause. In `fourth`, 13 of 30 harmless remarks cost a question. A list of everyday words, used only before an offer, left 10 of 30 in `fifth`.
 
+## Second fix
+
+One word about the loss still excused a whole turn, so most remaining objections had one: "the housing association has covered the kitchen".
+
+| Turn about the loss | Now |
+|---|---|
+| Has any unfamiliar word | The offer starts with its assumptions: own loss, own policy and its number, the account on file. This adds no turn |
+| The same, after an offer or an approval | A question |
+| Refers to money, insurance, the caller's role or the loss's truth, or leaves the loss with "but" | A question |
+| Has an unfamiliar or public subject, and nothing that ties it to the caller | The loss is read back before its claim opens |
+
+| Set | Turns | Wrong, before | Wrong, first run after | Of those, without the assumptions | Needless questions, before | After |
+|---|---|---|---|---|---|---|
+| `sixth`, used for development | 214 | 39 | | | 36 | |
+| `seventh`, written before the fix and held out | 214 | 37 | 12 | 7 | 45 | 27 |
+| `eighth`, written after the fixes for `sixth` | 96 | 25 | 22 | 7 | 8 | 12 |
+| `ninth`, written after the fixes for `eighth` | 60 | 20 | 8 | 2 | 3 | 5 |
+
+`seventh` flatters the fix, since its author remembered it. `eighth` showed that the new classes of words gained almost nothing on new wording, and led to the two rules about unfamiliar
+words after an offer and in a loss's subject. A turn counts as wrong even if its offer states the assumptions.
+
+"No, that's fine" now confirms the policy, the holder or the account, and a claim's name answers the question about which claim.
+
 ## What failed
 
 - A bag of function words as the test of a plain agreement accepted "yes that's his".
@@ -51,7 +74,7 @@ Neutral words can add up to an objection, and a sentence about someone else's lo
 
 ## Cost
 
-One more question in many calls with free speech, and more matching for each turn. The agent's state has version 2.
+One more question in many calls with free speech, and more matching for each turn. The assumptions add 28 words to an offer, after about one harmless turn in eight. The agent's state has version 3.
 
 ## Tests
 

@@ -55,6 +55,11 @@ impl Step<'_> {
         if matches!(self.closing, Closing::End(_)) {
             self.send_details();
         }
+        let (last_sentence, answer_kind) = self.build_last_sentence();
+        let requests_consent = last_sentence.is_empty() && self.closing != Closing::Pause;
+        if requests_consent && std::mem::take(&mut self.state.has_unfamiliar_words) {
+            self.add_notice(Notice::Assumptions);
+        }
         let mut sentences = std::mem::take(&mut self.preface);
         sentences.push(std::mem::take(&mut self.remark));
         for &notice in &self.notices {
@@ -70,8 +75,6 @@ impl Step<'_> {
                 push_unique(&mut self.state.stated_notices, notice);
             }
         }
-        let (last_sentence, answer_kind) = self.build_last_sentence();
-        let requests_consent = last_sentence.is_empty() && self.closing != Closing::Pause;
         sentences.push(last_sentence);
         sentences.retain(|sentence| !sentence.is_empty());
 

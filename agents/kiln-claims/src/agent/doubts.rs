@@ -144,11 +144,18 @@ impl Step<'_> {
 
     /// Applies `utterance` as the answer to the question about `doubt`. Returns whether it is one.
     pub(super) fn apply_doubt_answer(&mut self, doubt: Doubt, utterance: &Utterance) -> bool {
+        if doubt == Doubt::Claim && self.apply_claim_choice(utterance) {
+            return true;
+        }
         let is_denied = match doubt {
             Doubt::Withdrawal => utterance.matches(Rule::PayoutDenial),
             _ => {
                 utterance.matches_any(&[Rule::LeadingNo, Rule::Correction])
-                    && !utterance.matches(Rule::MixedAnswer)
+                    && !utterance.matches_any(&[
+                        Rule::MixedAnswer,
+                        Rule::Reassurance,
+                        doubt.get_agreement_rule(),
+                    ])
             }
         };
         if is_denied {
@@ -165,13 +172,10 @@ impl Step<'_> {
             return true;
         }
         let is_confirmed = utterance.matches(doubt.get_agreement_rule())
-            || (doubt == Doubt::Claim && utterance.matches(Rule::LeadingYes) && {
-                let selection = self.resolve_selection(utterance);
-                selection.is_certain
-                    && selection.claim_id.as_ref()
-                        == self.state.get_claim().map(|claim| &claim.claim_id)
-            });
+            // To the other questions, "no, that's fine" may decline the payout.
+            || (Doubt::Unexplained.covers(doubt) && utterance.matches(Rule::Reassurance));
         if is_confirmed {
+            self.state.has_unfamiliar_words &= doubt != Doubt::Unexplained;
             self.state.doubts.retain(|other| !doubt.covers(*other));
             self.remark = "Thank you.".into();
         }

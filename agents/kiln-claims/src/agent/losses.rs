@@ -5,6 +5,7 @@ use super::read_back::ReadBack;
 use super::state::{Confirmation, Notice, Payout, Phase, push_unique};
 use super::{Closing, Step, build_action};
 use crate::api::{NewClaim, NoteKind, Operation};
+use crate::language::explanation::{NARRATIVE_RULES, has_unfamiliar_word};
 use crate::language::loss::{
     count_shared_subjects, have_different_causes, split_losses, summarize_loss,
 };
@@ -119,8 +120,10 @@ impl Step<'_> {
         self.state.description = build_description(&self.state.description, utterance);
         self.is_text_stored = true;
         // The gap may hide a negation, so the description counts only once the caller confirms it.
-        let is_hedged =
-            self.state.phase != Phase::AwaitingPolicy && utterance.matches(Rule::LossHedge);
+        let is_hedged = self.state.phase != Phase::AwaitingPolicy
+            && (utterance.matches(Rule::LossHedge)
+                || (!utterance.matches(Rule::LossOwnership)
+                    && has_unfamiliar_word(utterance, &NARRATIVE_RULES)));
         self.state.confirmation = (self.input.has_gap || is_hedged)
             .then(|| Confirmation::Loss(std::mem::take(&mut self.state.description)));
         self.remark = match self.state.phase {

@@ -41,7 +41,7 @@ impl Agent for KinrossAgent {
     type State = State;
 
     /// Release 0.2.0 is version 0. Its states parse unchanged, but it cannot read the newer ones.
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
 
     fn prompts(&self) -> Prompts {
         let mut prompts =

@@ -11,7 +11,8 @@ use super::read_back::ReadBack;
 use super::selection::POSITION_RULES;
 use super::state::{Notice, Payout, Phase, push_unique};
 use crate::language::explanation::{
-    find_unexplained_clauses, has_unexplained_match, is_unexplained_remark, mentions_loss,
+    NARRATIVE_RULES, find_unexplained_clauses, has_unexplained_contrast, has_unexplained_match,
+    has_unfamiliar_word, is_unexplained_remark, mentions_loss,
 };
 use crate::language::number::find_dictation;
 use crate::language::{Rule, Utterance};
@@ -51,6 +52,9 @@ impl Step<'_> {
                 && !self.has_unsent_payout())
             .then_some(Doubt::Payment),
         ];
+        self.state.has_unfamiliar_words |= mentions_loss(utterance)
+            && ((utterance.has_unknown_word() && !self.input.has_gap)
+                || has_unfamiliar_word(utterance, &NARRATIVE_RULES));
         self.has_raised_doubt |= doubts.iter().any(Option::is_some);
         // The question about the holder alone would not cover "give it to her".
         let is_unexplained = settled.is_none()
@@ -131,13 +135,22 @@ impl Step<'_> {
             rules.extend([Rule::ExclusionPrefix, Rule::ExclusionSuffix]);
         }
         rules.extend((!self.is_about_payment()).then_some(Rule::Bystander));
+        let answers_offer = self.is_about_payment() && !self.has_unsent_payout();
+        let is_question = utterance.matches(Rule::Question);
+        let is_everyday_question =
+            answers_offer && is_question && !has_unfamiliar_word(utterance, &rules);
         // In the description of a further loss, any clause may name another policy.
-        let judges_each_clause = self.is_about_payment()
+        let judges_each_clause = (self.is_about_payment() && !is_everyday_question)
             || state.is_between_claims()
             || utterance.matches(Rule::SeparateLoss);
         let is_unexplained = has_unexplained_match(utterance, Rule::AdministrativeWord, &rules)
             || (self.is_about_payment()
                 && has_unexplained_match(utterance, Rule::PaymentQualifier, &rules))
+            || has_unexplained_match(utterance, Rule::OtherSubject, &[])
+            || has_unexplained_contrast(utterance, &rules)
+            || (self.is_about_payment() && !is_question && has_unfamiliar_word(utterance, &[&rules[..], &NARRATIVE_RULES].concat()))
+            // An answer to an offer may name another payee.
+            || (answers_offer && !is_question && has_unexplained_match(utterance, Rule::Party, &rules))
             || (has_claim
                 && match judges_each_clause {
                     true => !find_unexplained_clauses(utterance, &rules).is_empty(),

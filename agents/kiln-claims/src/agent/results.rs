@@ -21,6 +21,7 @@ impl Step<'_> {
                 // Each question has the read-back until the caller accepts it.
                 Notice::PolicyVerified => {}
                 Notice::Description => self.state.is_description_unheard = is_unheard,
+                Notice::Assumptions => self.state.has_unfamiliar_words |= is_unheard,
                 _ if is_unheard => self.notices.push(notice),
                 _ => {}
             }

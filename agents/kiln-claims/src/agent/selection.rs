@@ -206,6 +206,32 @@ impl Step<'_> {
         true
     }
 
+    /// Applies an answer to the question about which claim that names one for certain. Returns whether `utterance` does.
+    pub(super) fn apply_claim_choice(&mut self, utterance: &Utterance) -> bool {
+        let selection = self.resolve_selection(utterance);
+        let is_current =
+            selection.claim_id.as_ref() == self.state.get_claim().map(|claim| &claim.claim_id);
+        let contradiction = if is_current {
+            Rule::LeadingNo
+        } else {
+            Rule::LeadingYes
+        };
+        let is_choice = selection.is_certain
+            && selection.claim_id.is_some()
+            && !utterance.matches_any(&[
+                contradiction,
+                Rule::Status,
+                Rule::Cover,
+                Rule::PaymentRefusal,
+                Rule::PaymentMention,
+                Rule::Question,
+            ]);
+        if is_choice && self.select_claim(utterance) {
+            self.request_topic(Topic::Payout);
+        }
+        is_choice
+    }
+
     /// Asks about the next claim, after the caller has said that the current one is not meant.
     pub(super) fn propose_next_claim(&mut self) {
         self.state.rejected_claim_count += 1;

@@ -90,6 +90,9 @@ pub struct State {
     /// What the caller must confirm before an offer.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) doubts: Vec<Doubt>,
+    /// A turn had an unfamiliar word and raised no doubt, so the next offer states its assumptions.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_unfamiliar_words: bool,
     /// The claims that the caller has said are not meant, since the last request for a payout.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) rejected_claim_count: usize,
@@ -360,6 +363,8 @@ pub(super) enum Notice {
     Status,
     Cover,
     PayoutOutcome,
+    /// What an approval of the offer that follows confirms.
+    Assumptions,
 }
 
 impl Notice {
@@ -401,6 +406,10 @@ impl Notice {
                 (ClaimStatus::Declined, _) => "I am sorry, your claim has been declined.",
             }
             .into(),
+            (Self::Assumptions, _) => format!(
+                "This is for your own loss, on your own policy, {}, and goes to the account that we hold.",
+                spell_digits(&claim.policy_number)
+            ),
             (Self::Cover, _) => format!(
                 "Your cover is {} {currency}, with {} {currency} excess.",
                 claim.cover.cover_limit, claim.cover.excess

@@ -1,7 +1,7 @@
 //! Finds the words of a turn that nothing explains.
 //!
 //! No list has every objection. So a clause counts as harmless only if it is about the loss, or if
-//! each of its words is neutral or part of a request that the agent serves.
+//! each of its words is neutral or part of a request that the agent serves. Even about the loss, an unfamiliar word is reported.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -33,6 +33,7 @@ const EXPLAINED_RULES: [Rule; 19] = [
     Rule::ContactContext,
 ];
 const LOSS_RULES: [Rule; 2] = [Rule::LossSubject, Rule::Loss];
+pub(crate) const NARRATIVE_RULES: [Rule; 2] = [Rule::Bystander, Rule::NarrativeWord];
 
 /// Returns whether `word` is a regular inflection of a word in `everyday_words.txt`. That list has
 /// no negation, third person or word about money, identity or insurance.
@@ -49,21 +50,45 @@ fn is_everyday_word(word: &str) -> bool {
     .filter_map(|suffix| word.strip_suffix(suffix));
     WORDS.contains(word)
         || stems.any(|stem| {
-            ["", "e", "y"]
-                .iter()
-                .any(|ending| WORDS.contains(format!("{stem}{ending}").as_str()))
+            // "Capped" doubles the last letter of its stem.
+            let undoubled = (stem.chars().nth_back(1)).and_then(|letter| stem.strip_suffix(letter));
+            undoubled.is_some_and(|stem| WORDS.contains(stem))
+                || ["", "e", "y"]
+                    .iter()
+                    .any(|ending| WORDS.contains(format!("{stem}{ending}").as_str()))
         })
 }
 
 /// Returns whether `utterance` is not about the loss, and has a word that is neither explained nor an
 /// everyday one. Everyday words can withdraw an approval ("park it"), so this does not suit a turn after an offer.
 pub(crate) fn is_unexplained_remark(utterance: &Utterance, context_rules: &[Rule]) -> bool {
-    !mentions_loss(utterance)
-        && std::iter::zip(
-            &utterance.words,
-            mark_explained_words(utterance, context_rules),
-        )
-        .any(|(word, is_explained)| !is_explained && !is_everyday_word(word))
+    !mentions_loss(utterance) && has_unfamiliar_word(utterance, context_rules)
+}
+
+/// Returns, for each word, whether it is neither explained, nor about the loss, nor an everyday one.
+fn mark_unfamiliar_words(utterance: &Utterance, context_rules: &[Rule]) -> Vec<bool> {
+    let rules = [&LOSS_RULES, context_rules, &[Rule::EverydayPhrase]].concat();
+    std::iter::zip(&utterance.words, mark_explained_words(utterance, &rules))
+        .map(|(word, is_explained)| !is_explained && !is_everyday_word(word))
+        .collect()
+}
+
+pub(crate) fn has_unfamiliar_word(utterance: &Utterance, context_rules: &[Rule]) -> bool {
+    mark_unfamiliar_words(utterance, context_rules).contains(&true)
+}
+
+/// Returns whether a "but" or the like leads from the loss to another subject, in unfamiliar words.
+pub(crate) fn has_unexplained_contrast(utterance: &Utterance, context_rules: &[Rule]) -> bool {
+    utterance.matches(Rule::Contrast) && {
+        let is_about_loss = utterance.mark_matches(&LOSS_RULES);
+        let is_unfamiliar =
+            mark_unfamiliar_words(utterance, &[context_rules, &NARRATIVE_RULES].concat());
+        is_about_loss.contains(&true)
+            && utterance.iter_matches(Rule::Contrast).any(|range| {
+                !is_about_loss[range.end..].contains(&true)
+                    && is_unfamiliar[range.end..].contains(&true)
+            })
+    }
 }
 
 fn mark_explained_words(utterance: &Utterance, context_rules: &[Rule]) -> Vec<bool> {
