@@ -148,6 +148,7 @@ impl ActionDetail {
             // Another request could be the first that takes effect.
             let is_refused = (entries.iter().enumerate()).any(|(index, entry)| {
                 entry.kind() == EntryKind::Refusal
+                    && !entry.is_unconfirmed()
                     && match self.release.known_length {
                         0 => entry.call_id > self.call_id,
                         known_length => index >= known_length as usize,
@@ -164,6 +165,7 @@ impl ActionDetail {
         // An earlier call's refusal may have been stored late, so it leaves the action to an operator.
         let is_later_refusal = |entry: &Entry| {
             entry.kind() == EntryKind::Refusal
+                && !entry.is_unconfirmed()
                 && (entry.call_id > self.call_id
                     || entry.call_id == self.call_id && self.release.known_length > 0)
         };

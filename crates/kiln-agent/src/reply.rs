@@ -82,6 +82,19 @@ impl Reply {
         self.request_consent(action, consent)
     }
 
+    /// Like [`Self::cancel_action`], for a refusal that the caller has not confirmed. An earlier call's
+    /// unsent action is parked, and an operator can still execute it.
+    pub fn suspend_action(self, action: Action, mut consent: Consent) -> Self {
+        (consent.0.is_unconfirmed, consent.0.notification) = (Some(true), None);
+        self.cancel_action(action, consent)
+    }
+
+    /// If the line closes before the next step, runs a last one, which has `is_closing`.
+    pub fn request_closing_step(mut self) -> Self {
+        self.plan.needs_closing_step = Some(true);
+        self.accept_last_words()
+    }
+
     /// Lets the caller stay silent for `delay`, at most 10 minutes, before each prompt.
     pub fn with_reprompt_delay(mut self, delay: Duration) -> Self {
         self.plan.reprompt_delay_ms = Some(delay.as_millis().try_into().unwrap_or(u32::MAX));

@@ -58,6 +58,8 @@ pub(crate) struct History {
     pub accepts_last_words: bool,
     /// That of the agent's last plan.
     pub pauses_release: bool,
+    /// Likewise.
+    pub needs_closing_step: bool,
     pub reprompt_delay_ms: Option<u32>,
     /// The unfinished actions, and those with unreported results, that the caller does not wait for.
     background_ids: Vec<ActionId>,
@@ -331,6 +333,7 @@ impl History {
         if commit.consent.is_none() || plan.consent.is_some() {
             self.closing_actions.clone_from(&plan.closing_actions);
             self.pauses_release = plan.pauses_release();
+            self.needs_closing_step = plan.needs_closing_step();
         }
         self.accepts_last_words |= plan.accepts_last_words();
         self.reprompt_delay_ms = plan.reprompt_delay_ms;

@@ -154,10 +154,10 @@ fn find_release_obstacle(entries: &[Entry], unseen: &[Entry], release: &Entry) -
         .rfind(|entry| entry.kind() == EntryKind::Request);
     if find_effective_release(entries).is_some() {
         Some(Obstacle::OtherRelease)
-    } else if unseen
-        .iter()
-        .any(|entry| entry.kind() == EntryKind::Refusal)
-    {
+    } else if unseen.iter().any(|entry| {
+        entry.kind() == EntryKind::Refusal
+            && !(entry.is_unconfirmed() && release.operator.is_some())
+    }) {
         Some(Obstacle::Refused)
     } else if release.operator.is_some()
         && last_request.is_some_and(|request| request.terms_hash != release.terms_hash)

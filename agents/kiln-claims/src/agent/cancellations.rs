@@ -1,15 +1,16 @@
 //! The question that precedes the cancellation of a payout that an earlier call may have approved.
 //!
 //! A stored refusal is final, and a complaint or a question can have the words of one. So such words
-//! only propose a cancellation. If the caller never answers, an operator must review the call before paying.
+//! only propose a cancellation. If the caller never answers, only an operator can pay, after reviewing the call.
 
 use kiln_agent::spoken::spell_digits;
 use kiln_agent::{Ending, HeardHistory, Trigger};
 
 use super::doubts::Doubt;
+use super::earlier_claims::objects_to_payout;
 use super::payout::is_cancellable;
 use super::read_back::follows_fixed_prompt;
-use super::state::{Payout, State, push_unique};
+use super::state::{Confirmation, Payout, State, push_unique};
 use super::{Closing, Step};
 use crate::api::{Claim, NoteKind};
 use crate::language::{Rule, Utterance};
@@ -101,6 +102,9 @@ impl Step<'_> {
 
     fn settle_proposed_cancellation(&mut self, is_confirmed: bool, answer: &Utterance) {
         let claim_id = self.state.proposed_cancellations.remove(0);
+        self.state
+            .unanswered_cancellations
+            .retain(|id| *id != claim_id);
         let decision = if is_confirmed {
             "confirmed"
         } else {
@@ -119,6 +123,25 @@ impl Step<'_> {
         if answer.matches(Rule::Goodbye) && !answer.matches(Rule::ReadBackAffirmation) {
             self.closing = Closing::End(Ending::HangUp);
         }
+    }
+
+    /// Returns the claim whose earlier approval the caller may have taken back, without an answer to the question about that.
+    pub(super) fn find_contested_claim(&self) -> Option<&Claim> {
+        let state = &*self.state;
+        let is_objection = |text| objects_to_payout(&Utterance::parse(text));
+        let has_open_doubt = || {
+            state.may_have_withdrawn
+                || state.confirmation == Some(Confirmation::EarlierPayout)
+                || (state.deferred_handover.as_ref()).is_some_and(|(_, text)| is_objection(text))
+                || (self.input.is_closing() && is_objection(&self.input.transcript))
+        };
+        let (claim, _) = state.iter_payouts().find(|(claim, payout)| {
+            state.has_only_earlier_approval(claim, *payout)
+                && is_cancellable(claim, *payout)
+                && (state.unanswered_cancellations.contains(&claim.claim_id)
+                    || (state.has_policy() && has_open_doubt()))
+        })?;
+        Some(claim)
     }
 
     /// Keeps the call until each proposed cancellation has an answer, and then makes the transfer that had to wait.

@@ -79,6 +79,10 @@ impl Step<'_> {
         sentences.retain(|sentence| !sentence.is_empty());
 
         let mut reply = Reply::new(sentences.join(" ")).accept_last_words();
+        let suspension = self.find_contested_claim().and_then(build_payout);
+        if suspension.is_some() {
+            reply = reply.request_closing_step();
+        }
         reply = match (self.closing, answer_kind) {
             (Closing::End(ending), _) => reply.with_ending(ending),
             (Closing::Pause, _) => reply.with_reprompt_delay(PAUSE_DURATION),
@@ -91,6 +95,10 @@ impl Step<'_> {
         reply = (self.withdrawn_claim_id.into_iter()).fold(reply, Reply::with_withdrawal);
         if let Some((action, consent)) = cancellation {
             reply = reply.cancel_action(action, consent);
+        } else if let Some((action, consent)) = suspension.filter(|_| self.input.is_closing()) {
+            reply = reply
+                .with_ending(Ending::Continue)
+                .suspend_action(action, consent);
         } else if requests_consent
             && let Some((action, consent)) = self.state.get_claim().and_then(build_payout)
         {

@@ -209,11 +209,12 @@ impl Step<'_> {
         };
         let needs_confirmation = self.state.has_only_earlier_approval(claim, payout)
             && !self.is_refusal_unambiguous(claim_id);
-        let claim_ids = match needs_confirmation {
-            true => &mut self.state.proposed_cancellations,
-            false => &mut self.state.due_cancellations,
-        };
-        push_unique(claim_ids, claim_id.into());
+        if needs_confirmation {
+            push_unique(&mut self.state.proposed_cancellations, claim_id.into());
+            push_unique(&mut self.state.unanswered_cancellations, claim_id.into());
+        } else {
+            push_unique(&mut self.state.due_cancellations, claim_id.into());
+        }
     }
 
     /// Returns the next cancellation that is due. A plan has one, and a result does not name its

@@ -81,6 +81,9 @@ pub struct State {
     /// The call is transferred once each of those has an answer.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_transfer_deferred: bool,
+    /// Those ids, until the caller has answered. They outlast a transfer or a goodbye.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) unanswered_cancellations: Vec<String>,
     /// The ids of the earlier calls' claims whose offer this call has read.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) reoffered_claim_ids: Vec<String>,

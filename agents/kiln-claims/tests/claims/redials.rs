@@ -334,3 +334,31 @@ fn random_redials_cancel_only_after_a_confirmation() {
     }
     assert!(cancellation_count >= 10, "{cancellation_count}");
 }
+
+#[test]
+fn hang_up_before_the_answer_stores_an_unconfirmed_refusal() {
+    let refusal = "please cancel the payment";
+    for (turns, expected) in [
+        (&[POLICY_WORDS, refusal][..], Some(true)),
+        (
+            &[POLICY_WORDS, refusal, "can i speak to a person"],
+            Some(true),
+        ),
+        (&[refusal, POLICY_WORDS], Some(true)),
+        (&[POLICY_WORDS, "yes", "i spoke too soon"], Some(true)),
+        (&[POLICY_WORDS, refusal, "no"], None),
+        (&[POLICY_WORDS, LOSS, "what is the status"], None),
+    ] {
+        let (call, _) = start_redial(Conversation::new().caller_number);
+        let mut call = call.play_turns(turns);
+        assert_eq!(call.plan.needs_closing_step, expected, "{turns:?}");
+        call.input.is_closing = Some(true);
+        call.run_step(Trigger::ActionResult, "");
+        let request = call.plan.consent.as_ref();
+        assert_eq!(
+            request.map(|request| request.is_unconfirmed()),
+            expected,
+            "{turns:?}"
+        );
+    }
+}

@@ -22,7 +22,7 @@ const STEP_FRAMES: u32 = 100;
 pub struct ConsentCall {
     pub id: CallId,
     pub duration_minutes: u32,
-    action: Action,
+    pub action: Action,
     kinds: Vec<Kind>,
 }
 

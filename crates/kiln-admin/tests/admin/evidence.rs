@@ -150,6 +150,25 @@ fn redial_decides_what_an_operator_can_do() {
 }
 
 #[test]
+fn unconfirmed_refusal_leaves_the_action_to_an_operator() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let mut call = ConsentCall::new(1, 60, 900).say_turns(&["yes"]);
+    let id = call.finish_call(&fixture, ActionStatus::Parked);
+    let redial = ConsentCall::new(1, 30, 900);
+    let mut entry =
+        kiln_consent::sequence::build_entry(Refusal, redial.id, Default::default(), &redial.action);
+    entry.is_unconfirmed = Some(true);
+    let append = kiln_protocol::sequence::Append {
+        business_key: redial.action.business_key().into(),
+        entry,
+        known_length: 0,
+    };
+    fixture.archive.append_to_sequence(&append).unwrap();
+    assert_eq!(read_action(&admin, &call).state, ActionState::Parked);
+    resolve_action(&admin, &id, Decision::Execute, true).unwrap();
+}
+
+#[test]
 fn payout_of_a_later_call_stops_an_action_that_has_no_sequence() {
     let (_fixture, admin) = create_admin(&[
         make_call(1, 2, ActionStatus::Parked),

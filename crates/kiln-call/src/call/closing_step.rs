@@ -117,7 +117,9 @@ impl Call {
             && self.history.iter_awaited_results().any(|result| {
                 result.spoken_text.is_none() && result.status() != ActionStatus::Withdrawn
             });
-        (has_refusal || has_words || has_tool_result).then_some(input)
+        input.is_closing = Some(true);
+        (has_refusal || has_words || has_tool_result || self.history.needs_closing_step)
+            .then_some(input)
     }
 
     /// Commits `plan` if it answers the closing step's request.

@@ -287,6 +287,7 @@ impl Consents {
                 self.pending.push(PendingConsent {
                     notification: request.notification.clone(),
                     is_refused_by_plan: request.is_refused(),
+                    is_refusal_unconfirmed: request.is_refused() && request.is_unconfirmed(),
                     ..PendingConsent::new(
                         id,
                         action,

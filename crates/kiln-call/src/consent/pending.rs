@@ -46,6 +46,7 @@ pub(crate) struct PendingConsent {
     pub controls_dialogue: bool,
     /// Its plan or a later one reported a refusal.
     pub is_refused_by_plan: bool,
+    pub is_refusal_unconfirmed: bool,
     /// That refusal is stored as the entry of an earlier action.
     pub is_refusal_stored: bool,
     /// The call is about to end, so the request was not put to the caller.
@@ -76,6 +77,7 @@ impl PendingConsent {
             stage: Stage::Deciding,
             controls_dialogue: script.is_some(),
             is_refused_by_plan: false,
+            is_refusal_unconfirmed: false,
             is_refusal_stored: false,
             is_unspoken: false,
             was_approved: script.is_none(),
@@ -162,7 +164,10 @@ impl PendingConsent {
     pub fn build_append(&self, call_id: CallId, kind: EntryKind) -> Append {
         Append {
             business_key: self.action.business_key().into(),
-            entry: sequence::build_entry(kind, call_id, self.id, &self.action),
+            entry: Entry {
+                is_unconfirmed: self.is_refusal_unconfirmed.then_some(true),
+                ..sequence::build_entry(kind, call_id, self.id, &self.action)
+            },
             known_length: match self.script {
                 Some(_) => self.sequence_length.unwrap_or(0),
                 // No refusal can follow a request that the platform did not make.
@@ -192,10 +197,11 @@ impl PendingConsent {
         let has_success = (entries.iter()).any(|entry| entry.kind() == EntryKind::Success);
         let is_outcome_overdue =
             (self.storing_since).is_some_and(|since| now - since >= OTHER_OUTCOME_TIMEOUT);
+        // An unconfirmed refusal gives `Some(None)`, and parks the action as an earlier call's does.
         let find_newest_refusing_call = |first_index: usize| {
             (entries.iter().skip(first_index))
                 .filter(|entry| entry.kind() == EntryKind::Refusal)
-                .map(|entry| entry.call_id)
+                .map(|entry| (!entry.is_unconfirmed()).then_some(entry.call_id))
                 .max()
         };
         let index = match sequence::check_append(entries, append) {
@@ -211,7 +217,7 @@ impl PendingConsent {
             Err(Obstacle::Refused)
                 if append.known_length > 0
                     && find_newest_refusing_call(append.known_length as usize)
-                        >= Some(append.entry.call_id) =>
+                        >= Some(Some(append.entry.call_id)) =>
             {
                 return Some(finish_action(ActionStatus::Refused));
             }
@@ -251,7 +257,7 @@ impl PendingConsent {
             EntryKind::Release => {
                 match find_newest_refusing_call(index).filter(|_| self.script.is_some()) {
                     None => Kind::ActionReleased(ActionReleased { id }),
-                    Some(call_id) if call_id >= append.entry.call_id => {
+                    Some(call_id) if call_id >= Some(append.entry.call_id) => {
                         finish_action(ActionStatus::Refused)
                     }
                     // An earlier call's refusal may be older than this approval.

@@ -494,6 +494,31 @@ fn known_issue_refusal_that_is_stored_long_after_an_outage_stops_the_payout() {
 }
 
 #[test]
+fn unconfirmed_refusal_of_a_redial_parks_a_payout_that_awaits_the_archive() {
+    for has_takeover in [false, true] {
+        let mut first = start_in_hold();
+        first.host.archive.is_unavailable = true;
+        first.wait_for_words("Anything else?");
+        first.hang_up(60_000);
+        let mut redial = start_redial(&first);
+        redial.host.archive.is_unavailable = true;
+        redial.take_turn("complaint");
+        redial.hang_up(5_000);
+        if has_takeover {
+            redial.host.take_over(true, true);
+        }
+        redial.host.archive.is_unavailable = false;
+        redial.close_call(CloseReason::CallerHungUp);
+        first.host.archive.is_unavailable = false;
+        assert_eq!(
+            first.close_call(CloseReason::CallerHungUp).last(),
+            Some(&Parked)
+        );
+        assert_eq!(first.count_requests("test_pay"), 0);
+    }
+}
+
+#[test]
 fn late_refusal_of_an_earlier_call_does_not_refuse_for_the_redial() {
     let mut first = start_after_request();
     first.host.archive.is_unavailable = true;

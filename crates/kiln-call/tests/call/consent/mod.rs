@@ -47,6 +47,10 @@ impl Agent for PayoutAgent {
         )
         .with_notification(build_action("test_notify"));
         match input.transcript.as_str() {
+            "" if input.is_closing() && input.results.is_empty() => {
+                Reply::new("").suspend_action(payout, consent)
+            }
+            "complaint" => Reply::new("Shall I cancel it?").request_closing_step(),
             _ if input.trigger() == Trigger::ActionResult => Reply::new("Anything else?"),
             "payout" | "please confirm the amount" => {
                 Reply::new("").request_consent(payout, consent)
