@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use kiln_archive::{Request, Response};
-use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
+use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
 
 use super::archiver::{ArchiveJob, Conditions};
 use super::backlog::{MAX_LOADED_CALLS, compute_span_bytes};
 use super::catch_up::Priority;
 use super::{Phase, Replica};
 use crate::REPLICA_COUNT;
-use crate::wire::{Body, CallIds, SequenceReply, SequenceRequest, StoredParts};
+use crate::wire::{Body, CallIds, StoredParts};
 
 impl Replica {
     /// Returns the next request for the archive, with its id. Each one needs a response.
@@ -78,28 +78,18 @@ impl Replica {
                 self.finish_read(connection, *reply, frames)
             }
             (ArchiveJob::Sequence(connection, request), Some(Response::Sequence(entries))) => {
-                let request = *request;
-                self.outbox.send_control(
-                    connection,
-                    Body::SequenceReply(SequenceReply { request, entries }),
-                )
+                self.finish_sequence_request(connection, *request, entries)
+            }
+            (ArchiveJob::Refusal(connection, request, refusal), Some(_)) => {
+                self.unstored_refusals.remove_refusal(&refusal);
+                self.handle_sequence_request(connection, *request)
             }
             (ArchiveJob::Reload(call_id, first_frame), response) => {
                 self.finish_reload(call_id, first_frame, response)
             }
             // The sender's timeout repeats the request.
-            (ArchiveJob::Read(..) | ArchiveJob::Sequence(..), _) => {}
+            (ArchiveJob::Read(..) | ArchiveJob::Sequence(..) | ArchiveJob::Refusal(..), _) => {}
         }
-    }
-
-    pub(super) fn handle_sequence_request(
-        &mut self,
-        connection: ConnectionId,
-        request: SequenceRequest,
-    ) {
-        let append = Request::AppendToSequence(Box::new(request.append.clone()));
-        self.archiver
-            .try_submit_lookup(append, ArchiveJob::Sequence(connection, Box::new(request)));
     }
 
     pub(super) fn archive_due_calls(&mut self, now: Timestamp) {

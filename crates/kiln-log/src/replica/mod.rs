@@ -24,6 +24,7 @@ mod outbox;
 mod peers;
 mod read;
 mod reload;
+mod sequences;
 mod settings;
 mod writers;
 
@@ -100,6 +101,7 @@ pub struct Replica {
     outbox: Outbox,
     catch_up: CatchUp,
     archiver: Archiver,
+    unstored_refusals: sequences::UnstoredRefusals,
     loader: Loader,
     reload_queue: Vec<CallId>,
     /// The status that the writers were last sent.
@@ -139,6 +141,7 @@ impl Replica {
             incarnations,
             clean_stop: replay.clean_stop,
             crash_recorder: Default::default(),
+            unstored_refusals: Default::default(),
             has_complete_journal: false,
             phase: Phase::Running,
             unrecovered_calls: replay.logs.keys().copied().collect(),

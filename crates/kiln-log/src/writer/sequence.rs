@@ -1,6 +1,6 @@
 //! Appends to the sequences of business keys, which a replica performs in the archive.
 
-use kiln_protocol::sequence::{Append, Entry};
+use kiln_protocol::sequence::{Append, Entry, EntryKind};
 
 use super::{CallHandle, CallKey, Writer, find_call};
 use crate::wire::{Body, SequenceReply, SequenceRequest};
@@ -8,10 +8,23 @@ use crate::wire::{Body, SequenceReply, SequenceRequest};
 impl Writer {
     /// Sends `append` to one replica of the call's group; consecutive values of `attempt` choose
     /// different zones. A failed attempt gets no reply.
+    ///
+    /// A delayed refusal is also announced to every group, because any replica may store another call's release.
     pub fn append_to_sequence(&mut self, handle: CallHandle, append: Append, attempt: u32) {
         let Some(call) = self.calls.get(handle.index()) else {
             return;
         };
+        if append.entry.kind() == EntryKind::Refusal && attempt % 2 == 1 {
+            let notice = SequenceRequest {
+                request_id: call.key.to_request_id(),
+                append: append.clone(),
+                is_notice: Some(true),
+            };
+            for link in (self.groups.iter()).flat_map(|group| group.links.iter().flatten()) {
+                self.outbox
+                    .send_control(link, Body::SequenceRequest(notice.clone()));
+            }
+        }
         let mut links = self.groups[usize::from(call.group_index)]
             .links
             .iter()
@@ -21,6 +34,7 @@ impl Writer {
             let request = SequenceRequest {
                 request_id: call.key.to_request_id(),
                 append,
+                is_notice: None,
             };
             self.outbox
                 .send_control(link, Body::SequenceRequest(request));

@@ -11,5 +11,6 @@ mod overload;
 mod processes;
 mod random_faults;
 mod recovery;
+mod sequences;
 mod takeover;
 mod two_zones;

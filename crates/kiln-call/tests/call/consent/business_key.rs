@@ -484,6 +484,7 @@ fn release_after_an_outage_yields_to_the_refusal_of_a_redial() {
     );
 }
 
+/// No log replica retains the refusal here, as when the releasing one is cut off from the redial.
 #[test]
 #[should_panic(expected = "paid after a refusal")]
 fn known_issue_refusal_that_is_stored_long_after_an_outage_stops_the_payout() {
