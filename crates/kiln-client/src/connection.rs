@@ -39,6 +39,7 @@ pub(crate) struct Connection<Id> {
     pub allows_masked_tokens: bool,
     pub quorum_group_mask: u64,
     pub stage_mask: u32,
+    pub agent_mask: Option<u64>,
     /// The controller's last report, plus the calls sent to it since.
     pub load: Load,
     /// Whether an agent frame has been late since the last report. `None` without any frame.
@@ -71,6 +72,7 @@ impl<Id> Connection<Id> {
             allows_masked_tokens: false,
             quorum_group_mask: 0,
             stage_mask: 0,
+            agent_mask: None,
             load: Load::UNKNOWN,
             has_late_audio: None,
             report: None,

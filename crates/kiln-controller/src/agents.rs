@@ -18,6 +18,13 @@ pub(crate) struct CallAgent {
     index: u32,
 }
 
+impl CallAgent {
+    /// Returns the agent's bit in `Downlink::agent_mask`. Controllers with the same routes agree on it.
+    pub fn get_mask(self) -> u64 {
+        (self.index.checked_sub(1)).map_or(0, |index| 1u64.rotate_left(index))
+    }
+}
+
 #[derive(Default)]
 struct Agent {
     name: String,
@@ -95,6 +102,13 @@ impl Agents {
         let route = route.copied().unwrap_or_default();
         (route.index == 0 || self.agents[route.index as usize].is_available(scheduler))
             .then_some(route)
+    }
+
+    /// Returns the bits of the named agents whose calls can be served.
+    pub fn compute_reachable_mask(&self, scheduler: &Scheduler) -> u64 {
+        (self.agents.iter().zip(0..).skip(1))
+            .filter(|(agent, _)| scheduler.reaches_agent(&agent.name))
+            .fold(0, |mask, (_, index)| mask | CallAgent { index }.get_mask())
     }
 
     /// Puts the prompts of `agent` in `active_prompts`.

@@ -116,6 +116,7 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.is_overloaded = downlink.is_overloaded();
         connection.quorum_group_mask = group_mask;
         connection.stage_mask = downlink.stage_mask.unwrap_or(u32::MAX);
+        connection.agent_mask = downlink.agent_mask;
 
         let outbound_silence = Duration::from_micros(downlink.uplink_age_us());
         let sent_at = downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
@@ -145,6 +146,12 @@ impl<Id: Copy + Eq> Client<Id> {
             .filter(|(index, _)| self.monitor.get_state(*index) != LinkState::Down)
             .map(|(index, connection)| (index, connection.load))
             .collect();
+        let agent_mask = (self.connections.iter())
+            .filter(|(index, connection)| {
+                self.monitor.get_state(*index) == LinkState::Healthy && connection.can_host_calls()
+            })
+            .filter_map(|(_, connection)| connection.agent_mask)
+            .reduce(|left, right| left | right);
         let controller_count = self.connections.len() as u32;
         for (index, connection) in &mut self.connections {
             if let Some(is_late) = connection.has_late_audio.take() {
@@ -154,6 +161,7 @@ impl<Id: Copy + Eq> Client<Id> {
             connection.report = Some(ClientReport {
                 other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),
                 controller_count,
+                agent_mask,
                 gateway: self.gateway_report,
             });
         }

@@ -14,6 +14,19 @@ pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 /// A drain takes at least this many scans, so that its takeovers delay no other call.
 const MIN_DRAIN_SCAN_COUNT: usize = 20;
 
+/// Calls leave once their named agent has been unreachable for one whole interval.
+const AGENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RELEASES_PER_CHECK: usize = 200;
+
+/// Masks of the named agents whose workers this controller reaches.
+#[derive(Default)]
+pub(super) struct AgentReachability {
+    pub mask: u64,
+    /// The union of `mask` since the last check.
+    recent_mask: u64,
+    next_check_at: Timestamp,
+}
+
 pub(super) struct Drain {
     /// From this time, calls are moved whatever they are doing.
     forced_at: Timestamp,
@@ -47,6 +60,29 @@ impl Controller {
         indexes.truncate(drain.calls_per_scan);
         for index in indexes {
             self.metrics.calls_drained += 1;
+            self.remove_call(index);
+        }
+    }
+
+    /// Hands over the calls of a named agent that only other controllers reach.
+    pub(super) fn release_calls_without_workers(&mut self) {
+        let reachability = &mut self.agent_reachability;
+        reachability.mask = self.agents.compute_reachable_mask(&self.scheduler);
+        reachability.recent_mask |= reachability.mask;
+        if self.context.now < reachability.next_check_at {
+            return;
+        }
+        reachability.next_check_at = self.context.now + AGENT_CHECK_INTERVAL;
+        let unreachable_mask = !std::mem::replace(&mut reachability.recent_mask, reachability.mask);
+        let mut indexes = self.calls.find_indexes(|hosted| {
+            let mask = hosted.agent.get_mask() & unreachable_mask;
+            mask != 0
+                && (hosted.paths.get_feed_route())
+                    .and_then(|route| self.clients[route.client_index as usize].report)
+                    .is_some_and(|report| report.agent_mask() & mask != 0)
+        });
+        indexes.truncate(MAX_RELEASES_PER_CHECK);
+        for index in indexes {
             self.remove_call(index);
         }
     }

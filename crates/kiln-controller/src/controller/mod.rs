@@ -67,6 +67,7 @@ pub struct Controller {
     pending_hang_ups: Vec<hang_ups::PendingHangUp>,
     drain: Option<Drain>,
     drain_timeout: Duration,
+    agent_reachability: handover::AgentReachability,
     next_scan_at: Timestamp,
     outputs: OutputQueue,
     metrics: Metrics,
@@ -110,6 +111,7 @@ impl Controller {
             restoration_backlog_end: now,
             pending_hang_ups: Vec::new(),
             drain: None,
+            agent_reachability: Default::default(),
             drain_timeout: Duration::from_millis(settings.process.drain_timeout_ms),
             next_scan_at: now,
             outputs: OutputQueue::default(),
@@ -237,6 +239,7 @@ impl Controller {
             self.check_gateways();
             self.advance_hang_ups();
             self.advance_drain();
+            self.release_calls_without_workers();
         }
         self.advance_admission();
         self.advance_restorations();
@@ -363,6 +366,8 @@ impl Controller {
             .then_some(true),
             lacks_quorum: (quorum_group_mask == 0).then_some(true),
             quorum_group_mask: Some(quorum_group_mask),
+            agent_mask: Some(self.agent_reachability.mask)
+                .filter(|mask| *mask != 0 && self.can_take_over()),
             stage_mask: (!self.scheduler.has_every_stage())
                 .then(|| self.scheduler.compute_stage_mask()),
             ..Default::default()

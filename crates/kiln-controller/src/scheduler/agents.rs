@@ -76,13 +76,22 @@ impl Scheduler {
         self.declared_prompts.pop_front()
     }
 
-    /// Returns whether the workers of the named agent `name` can take another call. An agent needs
-    /// `tool` workers once it has had one, or has requested a tool.
+    /// Returns whether the workers of the named agent `name` can take another call.
     pub fn has_agent_capacity(&self, name: &str) -> bool {
+        self.has_agent_workers(name, MAX_UTILIZATION)
+    }
+
+    /// Returns whether the named agent `name` has an available worker of each of its stages.
+    pub fn reaches_agent(&self, name: &str) -> bool {
+        self.has_agent_workers(name, f64::INFINITY)
+    }
+
+    /// An agent needs `tool` workers once it has had one, or has requested a tool.
+    fn has_agent_workers(&self, name: &str, max_utilization: f64) -> bool {
         let mut pools = (self.pools.iter()).filter(|pool| pool.agent_name.as_deref() == Some(name));
         pools.clone().any(|pool| pool.stage == Stage::Reasoning)
             && pools.all(|pool| {
-                pool.get_available_count() > 0 && pool.recent_utilization < MAX_UTILIZATION
+                pool.get_available_count() > 0 && pool.recent_utilization < max_utilization
             })
     }
 }

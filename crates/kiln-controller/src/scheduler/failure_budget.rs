@@ -13,6 +13,8 @@ const MAX_COST: u32 = 12;
 /// a random delay, which separates it from the requests that failed together with it.
 const SUSPECT_COST: u32 = 6;
 const MAX_DELAY_PER_COST: Duration = Duration::from_millis(100);
+/// 100 ms of audio.
+const MIN_PROGRESS_BYTES: usize = 800;
 
 /// Why a request ended without its result. The value is its cost.
 #[derive(Clone, Copy)]
@@ -30,6 +32,8 @@ pub(super) enum FailureCause {
 pub(super) struct FailureBudget {
     cost: u32,
     failed_at: Timestamp,
+    /// The most audio that a failed `tts` request has delivered.
+    max_audio_bytes: usize,
     /// The retry prefers any other worker.
     pub last_worker: Option<ConnectionId>,
 }
@@ -40,6 +44,15 @@ impl FailureBudget {
         if started_at >= self.failed_at {
             (self.cost, self.failed_at) = (self.cost + cause as u32, now);
         }
+    }
+
+    /// Records the audio of a request that has failed. If it got further than all before it, the
+    /// request is not what ended those. A clause's audio is finite, so its retries still are.
+    pub fn record_progress(&mut self, audio_bytes: usize) {
+        if audio_bytes >= self.max_audio_bytes + MIN_PROGRESS_BYTES {
+            self.cost = 0;
+        }
+        self.max_audio_bytes = self.max_audio_bytes.max(audio_bytes);
     }
 
     pub fn has_failures(self) -> bool {

@@ -70,6 +70,8 @@ pub(super) struct Job {
     /// When the call needs the first response.
     needed_at: Option<Timestamp>,
     pub validator: ResponseValidator,
+    /// The audio that the call has received.
+    pub audio_bytes: usize,
 }
 
 impl Job {
@@ -100,6 +102,7 @@ impl Job {
             budget: FailureBudget::default(),
             needed_at,
             validator: ResponseValidator::default(),
+            audio_bytes: 0,
         }
     }
 

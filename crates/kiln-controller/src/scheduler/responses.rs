@@ -67,6 +67,9 @@ impl Scheduler {
                 }
             }
         }
+        if let response::Kind::Chunk(chunk) = &kind {
+            job.audio_bytes += chunk.audio.len();
+        }
         let (is_finished, is_pure) = (job.is_finished_by(&kind), job.is_pure());
         if job.state != JobState::Responding {
             self.select_winner(job_index, dispatch_index, now);
@@ -229,6 +232,7 @@ impl Scheduler {
         budget.last_worker = job.budget.last_worker;
         // No call is admitted without the fixed prompts, so they are retried for ever.
         if job.call_index != crate::prompts::PROMPT_CALL_INDEX {
+            budget.record_progress(job.audio_bytes);
             budget.record_failure(cause, job.started_at, now);
         }
         if budget.is_exhausted() && !was_exhausted {

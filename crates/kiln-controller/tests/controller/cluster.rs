@@ -9,6 +9,7 @@ use kiln_archive::MemoryArchive;
 use kiln_controller::{Controller, Output, Settings};
 use kiln_log::{Replay, Replica, ReplicaId};
 use kiln_models::{Profile, SimulatedModel};
+use kiln_protocol::dialogue::AgentId;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, FrameAck, SILENCE, UplinkFrame, parse_packed};
 pub use kiln_protocol::ingest::client_control::Kind as Request;
 pub use kiln_protocol::ingest::controller_control::Kind as Response;
@@ -16,7 +17,7 @@ use kiln_protocol::ingest::{
     Adopt, ClientControl, Downlink, Open, Opened, RefusalReason, Refused, Released, Resume, Uplink,
 };
 use kiln_protocol::node::{Hello, Member, Role, Service, Stage, WorkerLoad};
-use kiln_protocol::worker::FromWorker;
+use kiln_protocol::worker::{AgentDescription, FromWorker};
 use kiln_protocol::{ConnectionId, Message, Timestamp};
 use kiln_store::{JournalPair, MemoryDisk};
 use kiln_worker::Worker;
@@ -125,6 +126,35 @@ fn report_tool_load(controller: &mut Controller, now: Timestamp) {
     };
     controller.handle_message(
         TOOL_CONNECTION,
+        Service::Worker,
+        message.encode_to_vec().into(),
+        now,
+    );
+}
+
+pub const NAMED_AGENT: &str = "booking";
+const AGENT_CONNECTION: ConnectionId = ConnectionId::new(u32::MAX - 1, 0);
+
+/// The same for the `reasoning` worker of [`NAMED_AGENT`].
+fn report_agent_load(controller: &mut Controller, now: Timestamp) {
+    let message = FromWorker {
+        load: Some(WorkerLoad {
+            stage: Stage::Reasoning.into(),
+            slot_count: 1,
+            ..Default::default()
+        }),
+        agent: Some(AgentDescription {
+            id: AgentId {
+                name: NAMED_AGENT.into(),
+                version: 0,
+            },
+            prompts: [("greeting".into(), "Hello.".into())].into(),
+            ..Default::default()
+        }),
+        ..Default::default()
+    };
+    controller.handle_message(
+        AGENT_CONNECTION,
         Service::Worker,
         message.encode_to_vec().into(),
         now,
@@ -268,9 +298,25 @@ impl Cluster {
         }
     }
 
+    /// Connects the worker of [`NAMED_AGENT`] to the first controller.
+    pub fn connect_agent_worker(&mut self) {
+        let hello = Hello {
+            service: Service::Worker.into(),
+            ..Default::default()
+        };
+        self.controllers[0].handle_accepted(AGENT_CONNECTION, &hello, self.now);
+        report_agent_load(&mut self.controllers[0], self.now);
+    }
+
+    pub fn disconnect_agent_worker(&mut self) {
+        self.controllers[0].handle_disconnected(AGENT_CONNECTION, Service::Worker, self.now);
+    }
+
     fn deliver_message(&mut self, sender: Endpoint, connection: ConnectionId, payload: Bytes) {
         if let (TOOL_CONNECTION, Endpoint::Controller(index)) = (connection, sender) {
             return report_tool_load(&mut self.controllers[index], self.now);
+        } else if connection == AGENT_CONNECTION {
+            return report_agent_load(&mut self.controllers[0], self.now);
         }
         let [first, second] = self.connections[connection.index()];
         match if first == sender { second } else { first } {

@@ -1,4 +1,4 @@
-use kiln_protocol::ingest::{Detach, Open, Opened, RefusalReason};
+use kiln_protocol::ingest::{ClientReport, Detach, Open, Opened, RefusalReason, Uplink};
 use kiln_protocol::node::Role;
 
 use crate::cluster::*;
@@ -196,4 +196,45 @@ fn stream_of_an_orphan_is_redirected_only_if_it_has_audio_and_its_gateway_is_not
             is_silent && has_audio
         );
     }
+}
+
+#[test]
+fn only_the_calls_of_a_lost_named_agent_leave_and_only_if_another_controller_reaches_it() {
+    let mut cluster = Cluster::with_settings(10, |_, settings| {
+        settings.agent_routes = [("7".into(), NAMED_AGENT.into())].into()
+    });
+    cluster.connect_agent_worker();
+    cluster.advance_time(10_000);
+    let client = cluster.connect_client(0, Role::Gateway);
+    cluster.open_call(client, 0);
+    let open = Open {
+        dialled_number: Some("7".into()),
+        ..Default::default()
+    };
+    assert!(matches!(
+        cluster.run_request(client, 1, Request::Open(open)),
+        Response::Opened(_)
+    ));
+    let report_mask = |cluster: &mut Cluster, agent_mask| {
+        let report = Some(ClientReport {
+            agent_mask,
+            ..Default::default()
+        });
+        cluster.send_uplink(
+            client,
+            Uplink {
+                report,
+                ..Default::default()
+            },
+        );
+        cluster.advance_time(2_500);
+        cluster.clients[client].responses.clone()
+    };
+    assert_eq!(report_mask(&mut cluster, Some(1)), []);
+    cluster.disconnect_agent_worker();
+    assert_eq!(report_mask(&mut cluster, None), []);
+    assert_eq!(
+        report_mask(&mut cluster, Some(1)),
+        [(1, build_release(false))]
+    );
 }

@@ -195,18 +195,3 @@ fn tool_retry_changes_its_worker_but_not_its_version() {
     fixture.disconnect_worker(REMOTE_WORKER);
     assert_eq!([(); 2].map(|()| retry_request(&mut fixture)), [0, 0]);
 }
-
-/// The mask moves all calls of a controller, so it cannot serve for one agent's.
-#[test]
-#[should_panic(expected = "clients are not told that the agent is unreachable")]
-fn known_issue_calls_leave_a_controller_that_has_lost_their_named_agent() {
-    let mut fixture = Fixture::new(Stage::Reasoning, 1, SchedulerSettings::default());
-    fixture.connect_agent_worker(1, "booking", 0);
-    let healthy_mask = fixture.scheduler.compute_stage_mask();
-    fixture.disconnect_worker(1);
-    fixture.submit_agent_request("booking", 0);
-    assert!(
-        fixture.scheduler.compute_stage_mask() != healthy_mask,
-        "clients are not told that the agent is unreachable"
-    );
-}

@@ -279,6 +279,33 @@ fn poisonous_request_fails_only_its_own_call_after_a_bounded_number_of_attempts(
 }
 
 #[test]
+fn clause_that_gets_further_on_each_lost_worker_is_not_given_up() {
+    for (progress_frame_count, expected_failure_count) in [(0, Some(4)), (10, None)] {
+        let mut fixture = Fixture::with_history(10);
+        let failure_count = (1..=8).find(|attempt| {
+            let tts = kiln_protocol::worker::TtsRequest { text: "word".into(), ..Default::default() };
+            let request = Request { kind: Some(request::Kind::Tts(tts)), ..Default::default() };
+            (fixture.scheduler).start_request(CALL_INDEX, request, Urgency::Unknown, fixture.now);
+            while fixture.requests.is_empty() {
+                fixture.advance_time(2);
+            }
+            let received = fixture.requests.pop_front().unwrap();
+            let chunk = AudioChunk {
+                word_frame_counts: vec![100],
+                audio: vec![0; 160 * (10 + attempt * progress_frame_count)].into(),
+                ..Default::default()
+            };
+            fixture.send_response(&received, response::Kind::Chunk(chunk));
+            fixture.disconnect_worker(received.worker);
+            std::iter::from_fn(|| fixture.scheduler.poll_response()).any(|result| {
+                matches!(result.response.kind, Some(response::Kind::Failure(failure)) if failure.reason() == FailureReason::Exhausted)
+            })
+        });
+        assert_eq!(failure_count, expected_failure_count);
+    }
+}
+
+#[test]
 fn queued_background_requests_count_against_neither_the_worker_nor_admission() {
     let fixture = &mut Fixture::new(Stage::Tool, 2, SchedulerSettings::default());
     for call_index in 0..30 {
