@@ -192,13 +192,23 @@ impl Report {
         for problem in &self.problems {
             writeln!(formatter, "Invalid: {problem}")?;
         }
-        formatter.write_str(match self.get_verdict() {
-            Verdict::Passed => "Result: a valid run with no violations",
-            Verdict::Violated => {
-                "Result: VIOLATIONS (--dump DIRECTORY saves the histories of the example calls)"
+        let violations: Vec<_> = (self.totals.violations.iter())
+            .filter(|(_, count)| **count > 0)
+            .map(|(key, count)| format!("{key} {count}"))
+            .collect();
+        match self.get_verdict() {
+            Verdict::Passed => write!(formatter, "Result: a valid run with no violations"),
+            Verdict::Violated if violations.is_empty() => {
+                let failures = self.list_progress_failures().join("; ");
+                write!(formatter, "Result: INSUFFICIENT PROGRESS: {failures}")
             }
-            Verdict::Invalid => "Result: INVALID RUN",
-        })
+            Verdict::Violated => write!(
+                formatter,
+                "Result: VIOLATIONS: {} (--dump DIRECTORY saves the histories of the example calls)",
+                violations.join(", ")
+            ),
+            Verdict::Invalid => write!(formatter, "Result: INVALID RUN"),
+        }
     }
 }
 

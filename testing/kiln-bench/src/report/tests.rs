@@ -243,3 +243,22 @@ fn unpaid_approvals_are_always_reported_and_three_fail_the_run() {
         assert_eq!(report.get_verdict(), expected);
     }
 }
+
+#[test]
+fn result_line_names_the_cause_of_a_failure() {
+    for (lost_count, expected) in [
+        (
+            0,
+            "Result: INSUFFICIENT PROGRESS: 0.11% of calls were refused",
+        ),
+        (3, "Result: VIOLATIONS: frames_lost 3"),
+    ] {
+        let report = build_report(|part| {
+            let calls = &mut part.totals.callers.calls;
+            (calls.offered, calls.refused) = (4570, 5);
+            part.totals.violations = [("frames_lost".into(), lost_count)].into();
+        });
+        let summary = report.to_string();
+        assert!(summary.contains(expected), "{summary}");
+    }
+}
