@@ -26,6 +26,12 @@ Each had been relaxed after a failing run. Tests are in `testing/kiln-check/test
 The starved workloads have their first CPU shares again. The test of a frame's logged clock sends 2,250 frames
 instead of 750, and a new test fails a gateway just after its spares start.
 
+The log's model checks after every step that each possible quorum has the acknowledged entries, so a loss shows without a second term. CI therefore also searches
+one term with two restarts (1,409,763 states), and that search finds the three rejected designs that tests could only replay. Two terms with two restarts,
+and three terms, have not been searched to the end.
+
+Three deleted tests of the CPU limit are back in `kiln-liveness`, for the present estimator. A limit now returns in 6 s, not 3, and its minimum is 64 calls, not 128.
+
 ## Attempts that were too strict
 
 - Without any rule for loss flags, simulation seed 8810028 with `--stress-gateways` failed. The owner was cut from the

@@ -122,6 +122,7 @@ class Dialog:
             "call-id": secrets.token_hex(12),
             "contact": self.contact,
             "max-forwards": "70",
+            "allow": "INVITE, ACK, CANCEL, BYE, OPTIONS, UPDATE",
         }
         self.remote_sequence = -1
         self.is_ringing = False

@@ -499,6 +499,23 @@ impl Model for LogModel {
                 },
             ),
             Property::always(
+                "every quorum that may vote has the acknowledged entries",
+                |_, state: &State| {
+                    [[0, 1], [0, 2], [1, 2]].into_iter().all(|slots| {
+                        let mut pair = slots.map(|slot| state.replicas[slot]);
+                        let logs = pair
+                            .each_mut()
+                            .map(|replica| replica.get_trusted_log().copied());
+                        let [Some(first), Some(second)] = logs else {
+                            return true;
+                        };
+                        let best = std::cmp::max_by_key(first, second, StoredLog::version);
+                        pair[0].incarnation_set != pair[1].incarnation_set
+                            || state.acknowledged.is_prefix_of(&best.entries)
+                    })
+                },
+            ),
+            Property::always(
                 "a term has one writer",
                 |_, State { writers, .. }: &State| {
                     writers[0].term != writers[1].term
@@ -514,19 +531,25 @@ impl Model for LogModel {
                 },
             ),
             Property::sometimes(
-                "a call with entries of two terms is archived",
-                |_, state: &State| {
+                "a call with entries of the first two terms is archived",
+                |model: &Self, state: &State| {
+                    let expected: &[u8] = if model.max_term == 1 {
+                        &[1 | CLOSE]
+                    } else {
+                        &[1, 2 | CLOSE]
+                    };
                     state
                         .archive
-                        .is_some_and(|entries| entries.as_slice() == [1, 2 | CLOSE])
+                        .is_some_and(|entries| entries.as_slice() == expected)
                 },
             ),
             Property::sometimes(
                 "a restarted replica votes in a takeover",
-                |_, state: &State| {
-                    state.writers[1].first_reply.is_some_and(|reply| {
-                        reply.incarnation > 0 && matches!(reply.vote, Vote::Granted(_))
-                    })
+                |model: &Self, state: &State| {
+                    model.max_term == 1
+                        || state.writers[1].first_reply.is_some_and(|reply| {
+                            reply.incarnation > 0 && matches!(reply.vote, Vote::Granted(_))
+                        })
                 },
             ),
         ]

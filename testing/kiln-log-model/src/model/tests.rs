@@ -13,14 +13,17 @@ fn is_violated(model: &LogModel, state: &State) -> bool {
 
 #[test]
 fn search_finds_each_omitted_rule() {
-    for (defect, max_restart_count) in [
-        (Defect::NoFence, 0),
-        (Defect::NoRecovery, 1),
-        (Defect::NoIncarnationSets, 1),
-        (Defect::NoVersionCheck, 1),
+    for (defect, max_term, max_restart_count) in [
+        (Defect::NoFence, 2, 0),
+        (Defect::NoRecovery, 2, 1),
+        (Defect::NoIncarnationSets, 2, 1),
+        (Defect::NoVersionCheck, 2, 1),
+        (Defect::NoWitness, 1, 2),
+        (Defect::NoSuccessorCheck, 1, 2),
+        (Defect::NoTombstoneCheck, 1, 2),
     ] {
         let model = LogModel {
-            max_term: 2,
+            max_term,
             max_restart_count,
             defect: Some(defect),
         };
