@@ -19,11 +19,25 @@ loads the event loop. The writer's limit on a strained group's growth is back to
 An earlier run of the second row also dropped none, but was invalid, because its logs could not be read back through the limit.
 `log-faults` at 70 MB/s dropped none. `starved-logs` with a `cpu_share` of 0.2 dropped none before or after, at a p90 of 635 ms.
 
-**Open.** In the second row replies are still slow, probably because uploads to the same disk resume whenever the journal catches up.
-Nothing was measured at 40,000 calls.
+## Slow replies
+The second row was still slow. The first guess was that uploads resume whenever the journal catches up. That was the smaller cause.
+The larger was the start: the omission began after about 5 s, and a disk that is then 90% busy needs 50 s to clear that backlog.
+A replica now reports syncs that grow from one to the next, which a stall or a fixed latency does not cause.
 
-**Cost.** Recordings lack the agent's channel until a minute after the saturation. A loaded replica's backlog shrinks more slowly.
+500 calls, 16 MB/s for 130 s, three shared cores, one run a row:
+
+| Code | Dropped | p90 ms | Worst window, ms | Median p90 of the last eight windows, ms |
+|---|---|---|---|---|
+| Before | 1 | 5,325 | 7,619 | 1,170 |
+| Uploads back off and stop admission; an omission resumes sooner | 2 | 5,329 | 6,890 | 670 |
+| That, and growing syncs start the omission | 0 | 1,305 | 1,512 | 674 |
+
+**Open.** Replies are late until the backlog of the first second has cleared, and at each attempt to upload. Nothing was measured at 40,000 calls.
+
+**Cost.** Recordings lack the agent's channel until a minute after the saturation. A loaded replica's backlog shrinks more slowly, and uploads and
+admission resume up to 50 s after the disk has recovered.
 
 **Tests.** `saturated_disks_keep_their_bandwidth_for_the_entries`, `backlog_is_uploaded_more_slowly_while_it_delays_syncs`,
 `backlog_uses_spare_cpu_and_does_not_lower_the_call_limit`, `group_near_saturation_admits_calls_only_at_their_replacement_rate`,
-`known_issue_admitted_calls_are_not_slowed_by_saturated_disks`.
+`uploads_that_saturate_the_disk_are_suspended_and_new_calls_are_refused`, `end_of_the_omission_does_not_slow_calls_on_disks_that_are_still_saturated`,
+`fixed_sync_latency_and_stalls_omit_no_agent_audio_of_many_calls`, `known_issue_admitted_calls_are_not_slowed_by_saturated_disks`.

@@ -11,7 +11,10 @@ owner's read then went to the archive and was retried until the client gave up. 
 **Undone.** A takeover first continued with a gap once the archive had returned nothing for 3 s. A second independent test, by a model, restarted
 all replicas and stalled S3 for 4.5 s: 15 of 24 calls lost acknowledged words, among them a refusal, although waiting would have lost nothing.
 
-**Open.** If all three replicas restart within one utterance and within the outage, the takeover still waits, and its client may give up.
+**Three restarts in the outage** still left no copy. A recovery now also fetches those frames from a peer, and a replica whose uploads fail or hang writes them
+to its journal, once. Nothing more is archived during the outage, so that costs a few seconds of audio for each speaking caller. Older releases skip the entry.
+
+**Open.** If all three processes crash before they notice the outage, within about 2 s, only the archive has the frames.
 
 **Rejected.** Keeping open utterances on disk. The longest utterance of any call would keep every segment in use, and a copy in the
 checkpoints would write half of the audio twice.
@@ -22,4 +25,5 @@ every 300 ms, which allows uploads, and only the eviction that its seed chose de
 **Cost.** The start of a call stays in memory until its first utterance ends.
 
 **Tests.** `utterance_from_the_first_frame_needs_no_archive`, `open_utterance_needs_no_archive_after_restarts`,
-`known_issue_open_utterance_needs_no_archive_after_three_restarts_in_the_outage`.
+`open_utterance_needs_no_archive_after_three_restarts_in_the_outage`, `open_utterance_needs_no_archive_after_simultaneous_crashes_in_the_outage`,
+`known_issue_open_utterance_needs_no_archive_after_crashes_at_the_start_of_the_outage`.

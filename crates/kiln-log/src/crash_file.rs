@@ -95,6 +95,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn start_removes_only_the_old_records_of_other_replicas() {
+        let paths = [MAX_FILE_AGE * 2, Duration::ZERO].map(|age| {
+            let (mut file, _) = CrashFile::open(&rand::random::<u128>().to_string());
+            file.apply_update(CrashRecordUpdate::Replace(vec![1]))
+                .unwrap();
+            let modified_at = std::time::SystemTime::now() - age;
+            file.file.unwrap().set_modified(modified_at).unwrap();
+            file.path
+        });
+        CrashFile::open(&rand::random::<u128>().to_string());
+        assert_eq!(
+            paths.map(|path| fs::remove_file(path).is_ok()),
+            [false, true]
+        );
+    }
+
+    #[test]
     fn record_is_read_once_unless_it_is_discarded() {
         let key = rand::random::<u128>().to_string();
         for is_discarded in [false, true] {

@@ -96,7 +96,7 @@ impl Replica {
         self.statistics.archive_errors += u64::from(self.archiver.poll_timeout_error(now));
         let usage = self.disk.journals.usage();
         let conditions = Conditions {
-            is_deferring: self.disk.is_behind(now)
+            is_deferring: !(self.upload_backoff).try_resume(self.disk.is_behind(now), now)
                 && !self.archiver.is_remote
                 && usage.used_bytes < usage.quota_bytes / 4 * 3,
             part_interval: Duration::from_millis(self.settings.part_interval_ms),

@@ -40,6 +40,8 @@ pub(super) struct CallLimit {
     bandwidth: LimitEstimator,
     /// The lowest sync delay since the calls were last too few to cause it.
     pub fixed_sync_delay: Duration,
+    /// Syncs are quick only because uploads are suspended.
+    pub is_disk_insufficient: bool,
     probe: BandwidthProbe,
     padded_at: Timestamp,
     journal: LimitEstimator,
@@ -55,6 +57,7 @@ impl CallLimit {
             cpu: CpuLimit::new(CPU_PLAN),
             bandwidth: LimitEstimator::default(),
             fixed_sync_delay: Duration::ZERO,
+            is_disk_insufficient: false,
             probe: BandwidthProbe::default(),
             padded_at: Timestamp::ZERO,
             journal: LimitEstimator::default(),
@@ -117,12 +120,13 @@ impl CallLimit {
 
     /// Lists each resource's name and limit, which is `u32::MAX` while it is far off.
     pub fn list_limits(&self) -> [(&'static str, u32); 3] {
+        let bandwidth_limit = match self.is_disk_insufficient {
+            true => 0,
+            false => self.bandwidth.get_limit().min(self.probe.compute_limit()),
+        };
         [
             ("cpu", self.cpu.get_limit()),
-            (
-                "disk_bandwidth",
-                (self.bandwidth.get_limit().min(self.probe.compute_limit())).max(MIN_NODE_LIMIT),
-            ),
+            ("disk_bandwidth", bandwidth_limit.max(MIN_NODE_LIMIT)),
             ("disk_space", self.journal.get_limit()),
         ]
     }

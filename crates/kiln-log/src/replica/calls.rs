@@ -18,7 +18,7 @@ use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
 use crate::incarnation::Origin;
 use crate::run::{Payload, Run};
 use crate::stored_log::StoredLog;
-use crate::wire::{Body, CleanStop, Message, SPILL_TAG, decode_message};
+use crate::wire::{Body, CleanStop, Message, OpenTurn, SPILL_TAG, decode_message};
 use crate::{ProtocolError, ReplicaSettings};
 
 /// About five minutes of calls at 40,000 concurrent calls in one group.
@@ -47,6 +47,8 @@ pub(super) struct Call {
     /// When the call was last seen to have no manifest, or to be still in use.
     pub unarchived_at: Option<Timestamp>,
     pub reloaded_frames: Option<Box<ReloadedFrames>>,
+    /// The end of the open turn's frames that were copied to the journal, and their segment.
+    pub saved_turn: Option<(u32, u32)>,
     pub activity: Activity,
     /// The encoded summary of the first `summarized_record_count` records.
     pub summary: Bytes,
@@ -67,6 +69,7 @@ impl Call {
             idle_state: (0, now),
             unarchived_at: is_trusted.then_some(now),
             reloaded_frames: None,
+            saved_turn: None,
             activity: Activity::new(None, now),
             summary: Bytes::new(),
             summarized_record_count: 0,
@@ -122,6 +125,7 @@ pub struct Replay {
     pub(super) archived_calls: ArchivedCalls,
     pub(super) addresses: AddressMap,
     pub(super) clean_stop: Option<CleanStop>,
+    pub(super) open_turns: FxHashMap<CallId, OpenTurn>,
     /// The closed calls whose records are in memory, by the checksum of their spill.
     closed_calls: FxHashMap<u32, CallId>,
     /// The encoded summaries of the calls whose records are evicted.
@@ -248,6 +252,9 @@ impl Replay {
                 }
             }
             Message::Control(Body::CleanStop(record)) => self.clean_stop = Some(record),
+            Message::Control(Body::OpenTurn(turn)) => {
+                _ = self.open_turns.insert(turn.call_id, turn)
+            }
             Message::Control(_) => return Err(ProtocolError::Unexpected),
         }
         Ok(())

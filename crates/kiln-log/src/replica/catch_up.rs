@@ -16,7 +16,7 @@ use super::{PEER_COUNT, Replica};
 use crate::ProtocolError;
 use crate::incarnation::Origin;
 use crate::stored_log::{Rejection, StoredLog};
-use crate::wire::{Body, CallState, Fetch, FetchReply};
+use crate::wire::{Body, CallState, Fetch, FetchReply, OpenTurn};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limits on jobs that are waiting for a peer.
@@ -67,6 +67,7 @@ struct Job {
     /// The copy of a call that this replica has no state for. It is neither written nor served
     /// until the call is known not to be archived.
     staged_log: Option<Box<StoredLog>>,
+    open_turn: Option<OpenTurn>,
 }
 
 #[derive(Default)]
@@ -138,6 +139,7 @@ impl Replica {
                 replies: [PeerReply::NotRequested; PEER_COUNT],
                 buffered_runs: Vec::new(),
                 staged_log: None,
+                open_turn: None,
             }
         });
         if priority < job.priority {
@@ -247,6 +249,8 @@ impl Replica {
                 return Ok(());
             }
         }
+        job.open_turn = reply.open_turn.or(job.open_turn);
+        self.restore_fetched_turn(call_id, &job.open_turn);
         job.replies[peer_index] = if reply.is_trusted {
             PeerReply::Trusted
         } else {
@@ -326,11 +330,15 @@ impl Replica {
     /// Asks the next peers, or else looks for the tombstone, or else finishes.
     fn continue_job(&mut self, call_id: CallId, mut job: Job, now: Timestamp) {
         let log = self.find_job_log(call_id, &job);
+        let needs_open_turn = job.open_turn.is_none()
+            && (self.calls.get(&call_id))
+                .is_none_or(|call| !call.is_trusted || call.lacks_open_turn());
         let fetch = Fetch {
             call_id,
             incarnation: Some(self.incarnation),
             version: log.map(StoredLog::version).unwrap_or_default(),
             committed_count: log.map_or(0, StoredLog::committed_count),
+            first_held_frame: needs_open_turn.then(|| log.map_or(0, |log| log.frames.start())),
         };
         // Asked one after the other, the second peer sends only what the first one lacked.
         let is_parallel = job.priority == Priority::Urgent && log.is_some();
@@ -386,6 +394,7 @@ impl Replica {
             let mut journaled_log = StoredLog::new(*log.origin);
             journaled_log.merge_state(&state, Some(end_address));
             self.insert_trusted_call(call_id, journaled_log, now);
+            self.restore_fetched_turn(call_id, &job.open_turn);
         }
         if was_unrecovered {
             self.record_lost_entries(call_id);
@@ -393,6 +402,14 @@ impl Replica {
             self.recovered_position = self.disk.journals.entries.appended_position();
         }
         self.apply_buffered_runs(&job.buffered_runs, now);
+    }
+
+    fn restore_fetched_turn(&mut self, call_id: CallId, turn: &Option<OpenTurn>) {
+        if let Some(turn) = turn
+            && let Some(call) = self.calls.get_mut(&call_id)
+        {
+            call.restore_open_turn(turn);
+        }
     }
 
     /// Reports committed entries that none of the three replicas has. The call continues without them.

@@ -19,6 +19,12 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const OVERLOAD_DURATION: Duration = Duration::from_millis(1500);
 /// For this long afterwards, one slow sync overloads it again.
 const OVERLOAD_HOLD: Duration = Duration::from_secs(4);
+/// A disk is falling behind if consecutive syncs all take this long, and grow by the factor. A stall
+/// or a fixed latency does not lengthen one sync after another.
+const MIN_GROWING_SYNC: Duration = Duration::from_millis(50);
+const SYNC_GROWTH_FACTOR: f64 = 1.3;
+/// How long that finding is reported.
+const FALLING_BEHIND_HOLD: Duration = Duration::from_secs(2);
 
 /// The lowest segments that any call needs.
 pub(super) struct NeededSegments {
@@ -44,6 +50,11 @@ pub(super) struct Disk {
     is_slow: bool,
     slow_duration: Duration,
     overloaded_until: Timestamp,
+    /// The start of the sync in flight, if it directly follows another.
+    sync_started_at: Option<Timestamp>,
+    /// Of such syncs, oldest first.
+    sync_durations: [Duration; 3],
+    falling_behind_until: Timestamp,
 }
 
 impl Disk {
@@ -62,6 +73,9 @@ impl Disk {
             is_slow: false,
             slow_duration: Duration::ZERO,
             overloaded_until: Timestamp::ZERO,
+            sync_started_at: None,
+            sync_durations: Default::default(),
+            falling_behind_until: Timestamp::ZERO,
         }
     }
 
@@ -96,10 +110,15 @@ impl Disk {
         self.addresses.push_blob(location);
     }
 
+    /// Whether the journal has room for an append that no vote needs.
+    pub fn has_spare_capacity(&self) -> bool {
+        let usage = self.journals.usage();
+        !usage.is_over_limit() && usage.backlog_bytes < usage.max_backlog_bytes / 32
+    }
+
     /// Appends a copy of `bytes` that a replay does not apply, unless the journal is full.
     pub fn spill(&mut self, bytes: &[u8]) -> Option<Extents> {
-        let usage = self.journals.usage();
-        (!usage.is_over_limit() && usage.backlog_bytes < usage.max_backlog_bytes / 32).then(|| {
+        self.has_spare_capacity().then(|| {
             let location = self.append_blob(&[&[SPILL_TAG], bytes]);
             Extents::from_range(self.addresses.push_blob(location) + 1, bytes.len())
         })
@@ -128,8 +147,29 @@ impl Disk {
         let event = self.journals.entries.poll_event();
         if let Some(Event::Synced(_)) = event {
             self.progress_at = now;
+            self.record_sync(now);
         }
         event.or_else(|| self.journals.checkpoints.poll_event())
+    }
+
+    fn record_sync(&mut self, now: Timestamp) {
+        let entries = &self.journals.entries;
+        self.sync_durations.rotate_left(1);
+        self.sync_durations[2] = now - self.sync_started_at.unwrap_or(now);
+        self.sync_started_at =
+            (entries.synced_position() < entries.appended_position()).then_some(now);
+        let [first, _, last] = self.sync_durations;
+        if first >= MIN_GROWING_SYNC
+            && self.sync_durations.is_sorted()
+            && last >= first.mul_f64(SYNC_GROWTH_FACTOR)
+        {
+            self.falling_behind_until = now + FALLING_BEHIND_HOLD;
+            self.overloaded_until = now + OVERLOAD_HOLD;
+        }
+    }
+
+    pub fn is_falling_behind(&self, now: Timestamp) -> bool {
+        now < self.falling_behind_until
     }
 
     /// Call at each heartbeat. Syncs are slow if the appends before the previous one are still unsynced.

@@ -1,5 +1,6 @@
 //! Heartbeats, incarnation sets and the listing of the calls to recover.
 
+use kiln_liveness::MIN_NODE_LIMIT;
 use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::{PEER_COUNT, Phase, Replica};
@@ -73,9 +74,15 @@ impl Replica {
         now: Timestamp,
     ) {
         self.merge_incarnations(&hello.incarnations, now);
-        if !self.writers.contains(connection) {
+        let is_new = !self.writers.contains(connection);
+        if is_new {
             self.announce_status(now);
             self.writers.add_link(connection, hello.writer_id, now);
+        }
+        if let Some(count) = hello.unanswered_count {
+            self.writers.record_unanswered_count(connection, count, now);
+        }
+        if is_new || hello.unanswered_count.is_some() {
             self.outbox
                 .send_control(connection, Body::Status(self.announced_status.clone()));
         }
@@ -188,6 +195,10 @@ impl Replica {
             call_limit: load.map(|load| load.limit),
             is_full: load.map(|load| load.compute_headroom() == 0),
             is_short_of_space: self.is_short_of_space(now).then_some(true),
+            // Fewer calls are not the cause.
+            is_falling_behind: (self.disk.is_falling_behind(now)
+                && self.calls.len() > MIN_NODE_LIMIT as usize)
+                .then_some(true),
             group: self.id.group.into(),
             slot: self.id.slot.into(),
             incarnation: self.incarnation,

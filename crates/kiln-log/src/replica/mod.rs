@@ -26,6 +26,7 @@ mod read;
 mod reload;
 mod sequences;
 mod settings;
+mod upload_backoff;
 mod writers;
 
 use std::io;
@@ -102,6 +103,7 @@ pub struct Replica {
     catch_up: CatchUp,
     archiver: Archiver,
     unstored_refusals: sequences::UnstoredRefusals,
+    upload_backoff: upload_backoff::UploadBackoff,
     loader: Loader,
     reload_queue: Vec<CallId>,
     /// The status that the writers were last sent.
@@ -155,6 +157,9 @@ impl Replica {
                         call.summary = summary.clone();
                         call.summarized_record_count = call.log.record_count() as usize;
                     }
+                    if let Some(turn) = replay.open_turns.get(&call_id) {
+                        call.restore_open_turn(turn);
+                    }
                     (call_id, call)
                 })
                 .collect(),
@@ -166,6 +171,7 @@ impl Replica {
             outbox: Outbox::default(),
             catch_up: CatchUp::default(),
             archiver: Archiver::default(),
+            upload_backoff: Default::default(),
             loader: Loader::default(),
             reload_queue: Vec::new(),
             announced_status: ReplicaStatus::default(),
@@ -228,6 +234,7 @@ impl Replica {
             Body::Archived(archived) => self.drop_archived_calls(archived.call_ids),
             Body::State(_)
             | Body::CleanStop(_)
+            | Body::OpenTurn(_)
             | Body::AppendReply(_)
             | Body::FenceReply(_)
             | Body::ReadReply(_)
@@ -319,9 +326,14 @@ impl Replica {
         limit.cpu.record_sample(call_count, event_loop, machine);
         limit.record_disk_sample(call_count, sync_delay, &usage, now);
         let added_delay = sync_delay.saturating_sub(limit.fixed_sync_delay);
-        self.loader
-            .pace
-            .record_sample(event_loop.utilization, added_delay);
+        if !self.archiver.is_remote {
+            (self.upload_backoff).record_sample(added_delay, self.disk.is_overloaded(now), now);
+        }
+        limit.is_disk_insufficient = self.upload_backoff.is_disk_insufficient();
+        // A disk that is quick without uploads does not show that they could be faster.
+        if !self.upload_backoff.is_suspended(now) {
+            (self.loader.pace).record_sample(event_loop.utilization, added_delay);
+        }
         self.is_cpu_busy = event_loop.is_saturated();
     }
 
@@ -404,6 +416,7 @@ impl Replica {
             self.deadlines.summary = now + SUMMARY_INTERVAL;
             self.update_summaries();
             self.queue_reloads();
+            self.save_open_turns(now);
         }
         self.report_orphans(now);
         self.archive_due_calls(now);

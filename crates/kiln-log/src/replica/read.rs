@@ -177,6 +177,8 @@ impl Replica {
             is_trusted,
             is_incomplete: Some(!is_trusted && !self.is_complete()),
             is_archived: self.archived_calls.contains(fetch.call_id),
+            open_turn: (call.zip(fetch.first_held_frame))
+                .and_then(|(call, end)| call.copy_open_turn(fetch.call_id, end)),
         };
         self.outbox
             .send_bulk_reply(connection, Body::FetchReply(reply));

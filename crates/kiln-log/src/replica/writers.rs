@@ -10,6 +10,8 @@ use slab::Slab;
 const CLOSED_CONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The longest interval that the link monitor allows between its updates.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
+/// A writer with this many unanswered heartbeats does not hear the replica.
+const MAX_UNANSWERED_COUNT: u32 = 2;
 
 struct WriterLink {
     connection: ConnectionId,
@@ -17,6 +19,8 @@ struct WriterLink {
     heard_at: Timestamp,
     /// A closed link is kept for `CLOSED_CONNECTION_TIMEOUT`.
     is_closed: bool,
+    /// The writer gets no votes, so its messages do not show that it serves its calls.
+    is_one_way: bool,
 }
 
 pub(super) struct Writers {
@@ -45,15 +49,28 @@ impl Writers {
             writer_id,
             heard_at: now,
             is_closed: false,
+            is_one_way: false,
         };
         self.monitor.add_peer(self.links.insert(link));
         self.record_message(connection, now);
     }
 
+    pub fn record_unanswered_count(
+        &mut self,
+        connection: ConnectionId,
+        count: u32,
+        now: Timestamp,
+    ) {
+        if let Some(index) = self.find_index(connection) {
+            self.links[index].is_one_way = count >= MAX_UNANSWERED_COUNT;
+            self.record_message(connection, now);
+        }
+    }
+
     pub fn record_message(&mut self, connection: ConnectionId, now: Timestamp) {
         if let Some(index) = self
             .find_index(connection)
-            .filter(|&index| !self.links[index].is_closed)
+            .filter(|&index| !self.links[index].is_closed && !self.links[index].is_one_way)
         {
             self.links[index].heard_at = now;
             self.monitor

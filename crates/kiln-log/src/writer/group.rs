@@ -85,6 +85,8 @@ pub(super) struct Link {
     /// The digest of the replica's latest incarnation set. A vote remains true while its
     /// incarnation lives, so every vote on this connection counts with this digest.
     pub incarnation_digest: Option<u64>,
+    /// The heartbeats since the replica's last message.
+    pub unanswered_count: u32,
     status: ReplicaStatus,
     in_flight: VecDeque<InFlightBatch>,
     in_flight_bytes: usize,
@@ -97,6 +99,7 @@ impl Link {
         Self {
             connection,
             incarnation_digest: None,
+            unanswered_count: 0,
             status: ReplicaStatus::default(),
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -198,7 +201,18 @@ impl Outbox {
         let hello = WriterHello {
             incarnations: incarnations.to_vec(),
             writer_id: self.writer_id,
+            unanswered_count: None,
         };
+        self.send_control(link, Body::WriterHello(hello));
+    }
+
+    pub fn send_heartbeat(&mut self, link: &mut Link) {
+        let hello = WriterHello {
+            incarnations: Vec::new(),
+            writer_id: self.writer_id,
+            unanswered_count: Some(link.unanswered_count),
+        };
+        link.unanswered_count += 1;
         self.send_control(link, Body::WriterHello(hello));
     }
 
@@ -270,6 +284,7 @@ impl Group {
         slot: usize,
         status: ReplicaStatus,
         outbox: &mut Outbox,
+        now: Timestamp,
     ) -> bool {
         let mut has_changed = false;
         let mut reported = IncarnationSet::default();
@@ -278,6 +293,9 @@ impl Group {
         if let Some(link) = &mut self.links[slot] {
             has_changed = link.incarnation_digest != Some(reported.digest());
             link.incarnation_digest = Some(reported.digest());
+            if status.is_falling_behind() {
+                link.health.record_falling_behind(now);
+            }
             link.status = status;
         }
         for link in self.links.iter().flatten() {

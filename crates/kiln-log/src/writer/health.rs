@@ -21,6 +21,14 @@ const SATURATED: Threshold = Threshold {
     window: Duration::from_secs(3),
     hold: Duration::from_secs(60),
 };
+/// The same soon after that hold has ended, when the agent's audio is the likely cause.
+const SATURATED_AGAIN: Threshold = Threshold {
+    latency: SLOW.latency,
+    window: STRAINED.window,
+    hold: SATURATED.hold,
+};
+/// An early finding may be wrong, so it costs less of the agent's audio.
+const FIRST_SATURATION_HOLD: Duration = Duration::from_secs(2);
 /// How long a replica counts as lagging after it rejected a large share of a batch.
 const LAG_STATE_DURATION: Duration = Duration::from_millis(250);
 
@@ -79,10 +87,23 @@ impl Health {
         self.slow.record_latency(latency, &SLOW, now);
         // Omitting audio helps only if the calls' own load causes the delay.
         let own_latency = latency * u32::from(is_overloaded);
-        self.saturated.record_latency(own_latency, &SATURATED, now);
+        if is_just_after(self.saturated.exceeded_until, now) {
+            (self.saturated).record_latency(latency, &SATURATED_AGAIN, now);
+        } else {
+            self.saturated.record_latency(own_latency, &SATURATED, now);
+        }
         if gap_count > 1 + run_count / 8 {
             self.lagging_until = now + LAG_STATE_DURATION;
         }
+    }
+
+    /// Acts on the replica's own finding, which comes before a backlog has built up.
+    pub fn record_falling_behind(&mut self, now: Timestamp) {
+        let hold_end = &mut self.saturated.exceeded_until;
+        *hold_end = match is_just_after(*hold_end, now) {
+            true => now + SATURATED.hold,
+            false => (now + FIRST_SATURATION_HOLD).max(*hold_end),
+        };
     }
 
     pub fn is_slow(&self, now: Timestamp) -> bool {
@@ -101,4 +122,8 @@ impl Health {
     pub fn is_lagging(&self, now: Timestamp) -> bool {
         now < self.lagging_until
     }
+}
+
+fn is_just_after(hold_end: Timestamp, now: Timestamp) -> bool {
+    hold_end > Timestamp::ZERO && (hold_end..hold_end + SATURATED.window * 2).contains(&now)
 }

@@ -205,6 +205,9 @@ impl Writer {
             .ok_or(ProtocolError::Unexpected)?;
         let group_index = usize::from(self.intern_group(replica.group));
         let slot = usize::from(replica.slot);
+        if let Some(link) = &mut self.groups[group_index].links[slot] {
+            link.unanswered_count = 0;
+        }
         let Message::Control(body) = decode_message(message)? else {
             return Err(ProtocolError::Unexpected);
         };
@@ -219,7 +222,7 @@ impl Writer {
                 {
                     self.discard_votes(group_index, slot);
                 }
-                if self.groups[group_index].handle_status(slot, status, &mut self.outbox) {
+                if self.groups[group_index].handle_status(slot, status, &mut self.outbox, now) {
                     self.recount_votes(group_index, now);
                 }
             }
@@ -237,10 +240,10 @@ impl Writer {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
             for link in self
                 .groups
-                .iter()
-                .flat_map(|group| group.links.iter().flatten())
+                .iter_mut()
+                .flat_map(|group| group.links.iter_mut().flatten())
             {
-                self.outbox.send_hello(link, &[]);
+                self.outbox.send_heartbeat(link);
             }
         }
         if now >= self.tick_deadline {

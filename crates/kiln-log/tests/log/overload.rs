@@ -58,7 +58,7 @@ fn last_disk_space_of_an_archive_outage_is_kept_for_the_entries() {
 /// Lets each disk write `bytes_per_s`, and returns the most entries that were pending.
 fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64) -> u32 {
     // Fewer calls never reach a replica's call limit.
-    (0..64).for_each(|_| _ = cluster.open_call(WRITERS[1]));
+    (cluster.owners.len()..=64).for_each(|_| _ = cluster.open_call(WRITERS[1]));
     cluster.run_for(200);
     cluster.sync_probabilities = [0.0; 3];
     let mut sync_delay = Duration::ZERO;
@@ -101,12 +101,69 @@ fn saturated_disks_keep_their_bandwidth_for_the_entries() {
         let (owner, _) = cluster.start_call(0);
         let max_pending_count = stream_on_limited_disks(&mut cluster, owner, bytes_per_s);
         assert!(
-            max_pending_count < 250,
+            max_pending_count < 50,
             "{max_pending_count} frames were pending"
         );
         let statistics = cluster.writers[&owner.0].statistics();
         assert_eq!(statistics.omitted_agent_frames > 0, is_saturated);
     }
+}
+
+#[test]
+fn end_of_the_omission_does_not_slow_calls_on_disks_that_are_still_saturated() {
+    let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
+    let (owner, _) = cluster.start_call(0);
+    stream_on_limited_disks(&mut cluster, owner, 17_000);
+    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, 17_000);
+    assert!(
+        max_pending_count < 35,
+        "{max_pending_count} frames were pending"
+    );
+}
+
+#[test]
+fn uploads_that_saturate_the_disk_are_suspended_and_new_calls_are_refused() {
+    let mut cluster = Cluster::start_with_disks(6, kiln_store::MemoryDisk::default);
+    let (owner, _) = cluster.start_call(0);
+    (0..70).for_each(|_| _ = cluster.open_call(WRITERS[1]));
+    let count_archived_frames = |cluster: &Cluster| -> u64 {
+        let replicas = cluster.replicas.iter().flatten();
+        replicas
+            .map(|replica| replica.statistics().archived_frames)
+            .sum()
+    };
+    // Returns the shares of the time with late acknowledgements, and with room for more calls.
+    let mut run_with_stalls = |stall_per_upload: Duration, duration_s: u32| {
+        let mut archived_count = count_archived_frames(&cluster);
+        let (mut stalled_at, mut counts) = (None, [0, 0]);
+        for index in 0..duration_s * 50 {
+            if std::mem::replace(&mut archived_count, count_archived_frames(&cluster))
+                < archived_count
+            {
+                stalled_at.get_or_insert(cluster.now);
+            }
+            stalled_at.take_if(|time| cluster.now >= *time + stall_per_upload);
+            cluster.sync_probabilities = [f64::from(stalled_at.is_none()); 3];
+            if index % 12 == 0 {
+                let sync_delay = stalled_at.map_or(Duration::ZERO, |time| cluster.now - time);
+                record_load_samples(&mut cluster, LoopSample::default(), sync_delay);
+            }
+            cluster.append_entry(owner, EntryKind::Frame).unwrap();
+            cluster.run_for(20);
+            let mut limits = cluster.get_replica(0).list_call_limits();
+            counts[0] += u32::from(cluster.count_pending_entries(owner) > 10);
+            counts[1] += u32::from(limits.all(|(_, limit)| limit > 71));
+        }
+        counts.map(|count| f64::from(count) / f64::from(duration_s * 50))
+    };
+    let stall_per_upload = Duration::from_secs(2);
+    run_with_stalls(stall_per_upload, 20);
+    let [late_share, admitting_share] = run_with_stalls(stall_per_upload, 180);
+    assert!(late_share < 0.1, "late_share {late_share}");
+    assert_eq!(admitting_share, 0.0);
+    run_with_stalls(Duration::ZERO, 60);
+    assert_eq!(run_with_stalls(Duration::ZERO, 5), [0.0, 1.0]);
+    assert!(count_archived_frames(&cluster) >= 260 * 50);
 }
 
 #[test]
@@ -116,6 +173,25 @@ fn one_stall_of_every_disk_omits_no_agent_audio() {
     for probability in [0.0, 1.0] {
         cluster.sync_probabilities = [probability; 3];
         stream_with_agent_audio(&mut cluster, owner, 8);
+    }
+    assert_eq!(
+        cluster.writers[&owner.0].statistics().omitted_agent_frames,
+        0
+    );
+}
+
+#[test]
+fn fixed_sync_latency_and_stalls_omit_no_agent_audio_of_many_calls() {
+    let mut cluster = Cluster::start_with_disks(3, kiln_store::MemoryDisk::default);
+    let (owner, _) = cluster.start_call(100);
+    (0..70).for_each(|_| _ = cluster.open_call(WRITERS[1]));
+    cluster.sync_probabilities = [0.0; 3];
+    for sync_ms in [vec![200; 50], [20, 20, 900, 40].repeat(10)].concat() {
+        for _ in 0..sync_ms / 20 {
+            cluster.append_entry(owner, EntryKind::Frame).unwrap();
+            cluster.run_for(20);
+        }
+        (0..3).for_each(|slot| while cluster.disks[slot].complete_write() {});
     }
     assert_eq!(
         cluster.writers[&owner.0].statistics().omitted_agent_frames,

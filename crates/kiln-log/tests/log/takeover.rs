@@ -292,10 +292,47 @@ fn open_utterance_needs_no_archive_after_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "the takeover waits for the archive")]
-fn known_issue_open_utterance_needs_no_archive_after_three_restarts_in_the_outage() {
+fn open_utterance_needs_no_archive_after_three_restarts_in_the_outage() {
     assert!(
         can_read_after_restarts(3, true),
+        "the takeover waits for the archive"
+    );
+}
+
+/// Crashes all replicas twice in an outage, each time after `interval_ms`.
+fn can_read_after_simultaneous_crashes(seed: u64, interval_ms: u64) -> bool {
+    let mut cluster = Cluster::start(seed);
+    cluster.replay_start_interval = u32::MAX;
+    let (owner, call_id) = cluster.start_call(9000);
+    cluster.archive.is_unavailable = true;
+    for _ in 0..2 {
+        cluster.stream_entries(&[owner], interval_ms);
+        (0..3).for_each(|slot| cluster.kill_process(slot, false));
+        (0..3).for_each(|slot| cluster.start_node(slot));
+    }
+    let claim = cluster.build_resume(call_id, 0, 1);
+    let owner = cluster.take_over(WRITERS[1], call_id, claim).unwrap();
+    let writer = cluster.writers.get_mut(&owner.0).unwrap();
+    writer.read_frames(owner.1, 7, cluster.now);
+    cluster.run_for(1000);
+    cluster.owners[&owner].first_frame_read == Some(7)
+}
+
+#[test]
+fn open_utterance_needs_no_archive_after_simultaneous_crashes_in_the_outage() {
+    for seed in 0..8 {
+        assert!(
+            can_read_after_simultaneous_crashes(seed, 4000),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the takeover waits for the archive")]
+fn known_issue_open_utterance_needs_no_archive_after_crashes_at_the_start_of_the_outage() {
+    assert!(
+        can_read_after_simultaneous_crashes(0, 20),
         "the takeover waits for the archive"
     );
 }
@@ -350,5 +387,34 @@ fn takeover_reports_at_most_the_time_since_the_last_quorum_round() {
             (Duration::from_millis(idle_ms)..=cluster.now - paused_at).contains(&idle_duration),
             "idle_ms={idle_ms}, idle_duration={idle_duration:?}"
         );
+    }
+}
+
+#[test]
+fn calls_of_a_writer_that_hears_no_replica_are_adopted() {
+    let mut cluster = Cluster::start(11);
+    let (owner, call_id) = cluster.start_call(3000);
+    (cluster.network.blocked_routes).extend([0, 1, 2].map(|slot| (slot, owner.0)));
+    cluster.stream_entries(&[owner], 1000);
+    assert!(!cluster.orphans.is_empty(), "the call is not reported");
+    assert!(cluster.orphans.iter().all(|report| report.0 != owner.0));
+    cluster
+        .take_over(WRITERS[1], call_id, Claim::Orphan)
+        .unwrap();
+}
+
+#[test]
+fn stall_of_every_replica_or_disk_orphans_no_call() {
+    for (is_pause, duration_ms) in [(true, 700), (true, 1300), (true, 4500), (false, 4500)] {
+        let mut cluster = Cluster::start(12);
+        cluster.max_delay_ms = 60;
+        let (owner, _) = cluster.start_call(3000);
+        for is_stalled in [true, false] {
+            cluster.is_paused[..3].fill(is_stalled && is_pause);
+            cluster.sync_probabilities = [f64::from(!is_stalled); 3];
+            cluster.stream_entries(&[owner], duration_ms);
+        }
+        cluster.stream_entries(&[owner], 2000);
+        assert_eq!(cluster.orphans, [], "duration_ms {duration_ms}");
     }
 }
