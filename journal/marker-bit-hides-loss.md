@@ -10,6 +10,8 @@ pause, or directly after speech for one whose talkspurts have a hangover. Refusi
 of silence, would put a gap before each utterance of a source with no hangover or a long one.
 
 **Cost.** A source that starts to suppress silence without comfort noise causes one gap. A loss of a whole talkspurt before such
-a relay, on a source that does suppress silence, leaves no trace.
+a relay, on a source that does suppress silence, shows only in the source's RTCP packet count. The gateway took a higher count for a
+new offset, and now logs a gap. Without such reports, its input equals that of a silent caller.
 
-**Test.** `marker_bit_excuses_a_jump_only_where_the_source_suppresses_silence`.
+**Test.** `marker_bit_excuses_a_jump_only_where_the_source_suppresses_silence`, `sender_report_reveals_a_talkspurt_that_was_lost_before_a_relay`;
+`known_issue_talkspurt_that_was_lost_before_a_relay_is_a_gap_without_reports`.

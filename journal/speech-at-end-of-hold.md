@@ -5,13 +5,16 @@
 
 **Cause.** The gateway discarded audio until the signalling arrived.
 
-**Fix.** Packets that arrive on hold while our offer awaits its answer are kept, and logged if that answer ends the hold, unless their
-source has played a sound in the hold. The first version lacked that exception, and a second independent test found announcements in
-claim descriptions, because a carrier may play them until it answers. A late re-INVITE gives no notice at all. So a sound that starts after a pause in the last 1.6 s of any hold is logged as a gap.
-So is any sound before an answer that takes 400 ms, because a third test found speech that followed the music without a pause.
+**Failed attempts.** The packets between our offer and the answer that ends a hold were first taken for the caller's. A second independent test found
+announcements in claim descriptions, because a carrier may play them until it answers. They were then discarded if the hold had had a sound. A third
+test found speech lost after music, and announcements committed after a silent hold.
 
-**Cost.** A beep or the start of a tune in that time makes the agent ask again, as does music before a slow answer. An announcement
-that first starts between the offer and the answer is taken for the caller.
+**Fix.** Nothing tells the two apart, so those packets are logged as hold audio, which enters no turn, and a sound in them is a gap. Only music
+that continues for under 400 ms is discarded, because no ACK is retransmitted so soon. A late re-INVITE gives no notice at all, so a sound
+that starts after a pause in the last 1.6 s of any hold is a gap too.
 
-**Test.** `packets_that_precede_the_answer_that_ends_a_hold_are_logged`, `sound_that_starts_just_before_the_end_of_a_hold_is_a_gap`,
-`hold_audio_before_an_answer_is_no_speech_and_is_a_gap_if_the_ack_may_have_been_lost`.
+**Cost.** A caller who speaks before a lost ACK's retransmission is asked again. An announcement before a slow answer is stored, without a
+transcript, and the agent asks again.
+
+**Test.** `sound_before_the_answer_that_ends_a_silent_hold_is_logged_but_enters_no_turn`, `sound_that_starts_just_before_the_end_of_a_hold_is_a_gap`,
+`hold_audio_before_an_answer_is_no_speech_and_is_a_gap_if_the_ack_may_have_been_lost`; `known_issue_announcement_before_a_slow_answer_is_not_stored`.

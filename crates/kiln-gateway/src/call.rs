@@ -103,6 +103,8 @@ pub(crate) struct Call {
     sent_frame_count: u32,
     has_carrier_state: bool,
     has_copy: bool,
+    /// See `SourceState::is_speech_interrupted`.
+    pub is_speech_interrupted: bool,
     /// The value of `sent_frame_count` at a save of the carrier state that is not yet durable.
     unsaved_state_position: Option<u32>,
     /// The audio since the caller's last sound. Elapsed time would count a delay as silence.
@@ -142,6 +144,7 @@ impl Call {
             sent_frame_count: 0,
             has_carrier_state: false,
             has_copy: false,
+            is_speech_interrupted: false,
             unsaved_state_position: None,
             caller_silence: Duration::MAX,
             requested_end: None,
@@ -290,6 +293,15 @@ impl Call {
             && let Some(is_continuous) = session.poll_continuity_change()
         {
             self.notify_leg(LegEvent::ContinuityChanged(is_continuous));
+        }
+    }
+
+    pub fn report_confirmed_source(&mut self) {
+        if let Media::Rtp(session, _) = &mut self.media
+            && self.role.serves_caller()
+            && let Some(source) = session.poll_confirmed_source()
+        {
+            self.notify_leg(LegEvent::SourceConfirmed(source));
         }
     }
 

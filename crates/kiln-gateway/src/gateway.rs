@@ -187,10 +187,11 @@ impl Gateway {
                     *current_port = port;
                 }
                 media => {
-                    *media = Media::Rtp(
-                        Box::new(RtpSession::new(now, unix_ms, seed, parameters)),
-                        port,
-                    )
+                    let mut session = Box::new(RtpSession::new(now, unix_ms, seed, parameters));
+                    if call.is_speech_interrupted {
+                        session.assume_interrupted_speech();
+                    }
+                    *media = Media::Rtp(session, port)
                 }
             }
             call.update_hold(now, context);
@@ -534,6 +535,7 @@ impl Gateway {
                 call.redirect_stream(now);
             }
             call.report_continuity();
+            call.report_confirmed_source();
             if is_probe_due {
                 call.request_probe();
             }

@@ -11,7 +11,7 @@ use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::rtp::{PORT_OBSERVATION_PERIOD, RtpParameters};
+use crate::rtp::{ConfirmedSource, PORT_OBSERVATION_PERIOD, RtpParameters};
 use crate::sip::SessionState;
 use crate::twilio::TwilioStream;
 
@@ -114,6 +114,8 @@ pub enum LegEvent {
     CopyChanged(bool),
     /// Whether the carrier now sends RTP during silence too, which the next owner needs to know.
     ContinuityChanged(bool),
+    /// The next owner needs this too.
+    SourceConfirmed(ConfirmedSource),
     /// No call has had input for a while. Send the carrier a request, if it is known to answer one.
     ProbeRequested,
     /// The state of the last `SaveState` is durable.

@@ -43,7 +43,7 @@ pub mod core {
         StartedCall,
     };
     pub use crate::media::{MediaEnd, RtpPort, StreamSocket};
-    pub use crate::rtp::{Datagram, RtpParameters};
+    pub use crate::rtp::{ConfirmedSource, Datagram, RtpParameters};
     pub use crate::twilio::TwilioStream;
 }
 

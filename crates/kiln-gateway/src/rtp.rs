@@ -63,6 +63,13 @@ impl RemoteMedia {
     }
 }
 
+/// A negotiated address that has sent RTP. After a move, only its SSRC may come from another port.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct ConfirmedSource {
+    address: SocketAddr,
+    ssrc: u32,
+}
+
 /// What signalling has negotiated so far.
 #[derive(Clone)]
 pub struct RtpParameters {
@@ -79,6 +86,7 @@ pub struct RtpParameters {
     pub(crate) is_adopted: bool,
     /// The carrier has sent packets during silence too.
     pub(crate) is_source_continuous: bool,
+    pub(crate) confirmed_source: Option<ConfirmedSource>,
     /// Frames of silence fill the pauses in the agent's audio.
     pub(crate) sends_silence: bool,
 }
@@ -94,6 +102,7 @@ impl RtpParameters {
             is_adopted,
             is_answer_pending: false,
             is_source_continuous: false,
+            confirmed_source: None,
             sends_silence: false,
         }
     }

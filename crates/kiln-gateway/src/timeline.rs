@@ -48,7 +48,9 @@ pub(crate) struct Timeline {
     next_hold_frame_at: Option<Timestamp>,
     /// A packet has arrived in this hold, so a later loss hides none of the caller's speech.
     has_packet_on_hold: bool,
-    /// This hold logs the caller's audio, so its timer allows for jitter.
+    /// The carrier may send the caller's audio and keys in this hold. They are logged, but enter no turn.
+    pub logs_input_on_hold: bool,
+    /// This hold has logged audio, so its timer allows for jitter.
     has_audio_on_hold: bool,
 }
 
@@ -158,7 +160,8 @@ impl Timeline {
     /// Attaches a key press to the next frame that has none. If the `overdue` audio before the press
     /// turns out to be lost, the press follows that loss.
     pub fn push_key(&mut self, key: u8, overdue: Duration) {
-        if !self.is_on_hold() && self.keys.len() < MAX_QUEUED_KEY_COUNT {
+        if (self.logs_input_on_hold || !self.is_on_hold()) && self.keys.len() < MAX_QUEUED_KEY_COUNT
+        {
             self.keys.push_back(QueuedKey {
                 key,
                 overdue_frame_count: overdue.div_duration_f64(FRAME_DURATION) as u32,
@@ -257,7 +260,7 @@ impl Timeline {
         let keypad = self.take_key(flags).unwrap_or(0);
         self.is_in_speech = kiln_audio::vad::is_speech(&audio);
         let mut flags = flags | self.playout_flags | std::mem::take(&mut self.pending_flags);
-        if self.has_audio_on_hold {
+        if self.is_on_hold() {
             flags |= CallerFrame::ON_HOLD;
         }
         if flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS) == 0

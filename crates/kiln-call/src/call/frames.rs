@@ -133,7 +133,12 @@ impl Call {
                     self.record_playout_loss();
                 }
             }
-            self.handle_line_event(starts_sound, frame.keypad, gap, context);
+            let key = if self.line.is_on_hold {
+                0
+            } else {
+                frame.keypad
+            };
+            self.handle_line_event(starts_sound, key, gap, context);
         }
         self.recognizer
             .push_frame(frame, activity, &mut self.requester, context)

@@ -4,6 +4,7 @@ use kiln_protocol::dialogue::StepInput;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{PlayoutPosition, Record};
 use kiln_protocol::worker::Transcript;
+use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::{Call, Client};
 use crate::timing::to_frame_count;
@@ -63,6 +64,11 @@ impl Call {
     /// Returns whether it would fall in neither, while the agent speaks, so that the caller is unlikely to start.
     pub fn is_caller_listening(&self) -> bool {
         self.recognizer.is_idle() && self.playout.is_running() && !self.has_open_action()
+    }
+
+    /// Returns whether the caller's frames have stopped in an utterance.
+    pub fn is_speech_interrupted(&self, now: Timestamp) -> bool {
+        self.recognizer.is_in_utterance() && now - self.last_frame_at > FRAME_DURATION
     }
 
     fn has_open_action(&self) -> bool {

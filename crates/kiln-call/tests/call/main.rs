@@ -4,6 +4,7 @@ mod agent_plans;
 mod barge_in;
 mod consent;
 mod endings;
+mod hold_keys;
 mod host;
 mod late_words;
 mod line;

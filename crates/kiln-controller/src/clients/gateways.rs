@@ -30,7 +30,10 @@ impl Clients {
         let load = Load::from(report.load);
         // A gateway that has just recovered is still avoided, but it may keep the calls that reach it.
         let has_recovered = !report.is_slow
-            && self.monitor.get_avoidance_reason(index) == Some(AvoidanceReason::Slow);
+            && match self.monitor.get_avoidance_reason(index) {
+                Some(AvoidanceReason::Failing) => report.hears_carrier(),
+                reason => reason == Some(AvoidanceReason::Slow),
+            };
         if report.is_draining {
             Some(Purpose::Failover)
         } else if self.monitor.get_state(index) == LinkState::Slow && !has_recovered {
@@ -53,7 +56,10 @@ impl Gateways for GatewayView<'_> {
         let client = &self.clients[index];
         let reason = self.clients.monitor.get_avoidance_reason(index);
         // A gateway that does not hear its callers is as useless as a silent one.
-        if !client.is_live || reason == Some(AvoidanceReason::Failing) {
+        if !client.is_live
+            || reason == Some(AvoidanceReason::Failing)
+                && !get_gateway_report(client).hears_carrier()
+        {
             return GatewayHealth::Down;
         }
         let may_interrupt = match self.clients.find_move_purpose(index) {

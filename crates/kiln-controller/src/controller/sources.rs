@@ -219,7 +219,10 @@ impl Controller {
             }
             Effect::Announce(route, mut state) => {
                 if state.role() == SourceRole::Owner && state.owner_number() > 0 {
-                    state.carrier_state = self.calls[index].carrier_state.clone();
+                    let hosted = &self.calls[index];
+                    state.carrier_state = hosted.carrier_state.clone();
+                    state.is_speech_interrupted = (hosted.call.as_ref())
+                        .map(|call| call.is_speech_interrupted(self.context.now));
                 }
                 if self.clients[route.client_index as usize].instance_id != 0 {
                     self.clients

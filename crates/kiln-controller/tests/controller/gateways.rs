@@ -27,6 +27,7 @@ pub struct Gateway {
     pub acknowledged_count: u32,
     pub owner_number: Option<u32>,
     is_retired: bool,
+    pub is_speech_interrupted: bool,
     pub duplicate_check_count: u32,
     pub has_end_request: bool,
     pub close_reason: Option<CloseReason>,
@@ -55,6 +56,7 @@ impl Gateway {
             acknowledged_count: 0,
             owner_number: None,
             is_retired: false,
+            is_speech_interrupted: false,
             duplicate_check_count: 0,
             has_end_request: false,
             close_reason: None,
@@ -67,6 +69,7 @@ pub struct Harness {
     pub cluster: Cluster,
     pub gateways: [Gateway; 3],
     pub credentials: Option<CallCredentials>,
+    pub is_caller_speaking: bool,
     step_count: u32,
 }
 
@@ -81,6 +84,7 @@ impl Harness {
             cluster: Cluster::start(10),
             gateways: [0, 1, 2].map(Gateway::new),
             credentials: None,
+            is_caller_speaking: false,
             step_count: 0,
         };
         (0..3).for_each(|index| harness.connect_gateway(index));
@@ -144,9 +148,14 @@ impl Harness {
         self.cluster.advance_time(4);
         self.step_count += 1;
         let now = self.cluster.now;
-        // Quiet, but different in each frame.
-        let audio =
-            std::array::from_fn(|index| SILENCE[0] ^ (self.step_count >> (index % 32)) as u8 & 1);
+        // Different in each frame.
+        let audio = std::array::from_fn(|index| {
+            let sample = match self.is_caller_speaking {
+                true => [0x20, 0xA0][index / 20 % 2],
+                false => SILENCE[0],
+            };
+            sample ^ (self.step_count >> (index % 32)) as u8 & 1
+        });
         for gateway in &mut self.gateways {
             let client = &mut gateway.client;
             for &connection in gateway
@@ -185,6 +194,7 @@ impl Harness {
                     }
                     ClientEvent::StateChanged { state, .. } => {
                         gateway.owner_number = state.owner_number;
+                        gateway.is_speech_interrupted = state.is_speech_interrupted();
                         gateway.close_reason = state.close_reason.map(|_| state.close_reason());
                         gateway.is_retired =
                             state.role() == SourceRole::Retired || state.close_reason.is_some();

@@ -448,3 +448,34 @@ fn gateway_keeps_a_new_stream_after_a_partition_in_which_its_calls_moved_away() 
         [1, 0]
     );
 }
+
+#[test]
+fn gateway_keeps_a_new_stream_as_soon_as_it_hears_the_carrier_again() {
+    let mut harness = Harness::start();
+    harness.run_for(2000);
+    for (hears_carrier, duration_ms) in [(false, 1500), (true, 120)] {
+        (harness.gateways[1].client).set_gateway_report(GatewayReport {
+            hears_carrier: Some(hears_carrier),
+            ..Default::default()
+        });
+        harness.run_for(duration_ms);
+    }
+    harness.attach_source(1, SourceKind::Stream);
+    harness.move_media(1);
+    harness.run_for(200);
+    assert!(harness.gateways[1].owner_number.is_some());
+    harness.run_for(3000);
+    assert_eq!(harness.get_counters(["adoption_requests"]), [0]);
+}
+
+#[test]
+fn new_owner_learns_whether_the_frames_stopped_in_speech() {
+    for is_speech in [false, true] {
+        let mut harness = start_with_spare_gateways();
+        harness.is_caller_speaking = is_speech;
+        harness.run_for(200);
+        harness.disconnect_gateway(0);
+        let (index, _) = harness.wait_for_new_owner();
+        assert_eq!(harness.gateways[index].is_speech_interrupted, is_speech);
+    }
+}

@@ -89,6 +89,7 @@ impl Call {
         context: &mut Context,
         state: SourceState,
     ) {
+        self.is_speech_interrupted = state.is_speech_interrupted();
         let role = match (state.owner_number, self.role) {
             // This source has ended, so a re-INVITE would move the audio to a closed port.
             (Some(_), role) if self.phase == Phase::Disconnected => role,

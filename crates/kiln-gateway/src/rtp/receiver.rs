@@ -1,6 +1,7 @@
 //! Turns a carrier's RTP packets into audio, gaps, suppressed silence and key presses.
 
 mod hold_sound;
+mod packet_counts;
 mod suppression;
 
 use std::time::Duration;
@@ -8,10 +9,11 @@ use std::time::Duration;
 use kiln_audio::g711::{ULAW_SILENCE, convert_alaw_to_ulaw};
 use kiln_audio::vad::is_speech;
 use kiln_protocol::frame::SILENCE;
-use kiln_protocol::{FRAME_BYTES, Timestamp};
+use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
 use rtp_types::RtpPacket;
 
 use self::hold_sound::HoldSound;
+use self::packet_counts::PacketCounts;
 use self::suppression::{MIN_PAUSE_SAMPLE_COUNT, SuppressionHistory};
 use super::events::{PressTracker, TelephoneEvent};
 use super::keypad::{KeyMethod, Keypad};
@@ -30,8 +32,11 @@ const INTERRUPTED_SPEECH_DELAY: Duration = Duration::from_secs(2);
 /// The same for a source that sends its silence. Delayed packets are logged after the silence that
 /// replaced them, so filling a stall would count a pause twice.
 const CONTINUOUS_SOURCE_DELAY: Duration = Duration::from_secs(5);
-/// If such a source stops in speech, this many samples (15 s) are logged as lost before any silence.
+/// If such a source stops in speech, but might suppress a longer silence, this many samples (15 s) are
+/// logged as lost before any silence.
 const MAX_STALL_SAMPLE_COUNT: u32 = 120_000;
+/// The limit (70 s) for any other. The media timeout ends the call before it, unless RTCP arrives.
+const MEDIA_TIMEOUT_SAMPLE_COUNT: u32 = 560_000;
 /// How much later than the last packet a hang-up may arrive, because signalling takes another path.
 const MAX_HANG_UP_DELAY: Duration = Duration::from_millis(500);
 /// A source that sends this many quiet samples (1 s) in a row does not suppress silence.
@@ -48,8 +53,8 @@ const MAX_EXCESS_LOSS: u32 = 8000;
 const MAX_EXCESS_LOSS_LEAD: Duration = Duration::from_secs(2);
 /// The loss (600 ms) that stands for a discarded key or utterance. A shorter one in silence is no gap.
 const DISCARDED_INPUT_LOSS: u32 = 4800;
-/// A loss of up to this many consecutive packets is scattered.
-const MAX_SCATTERED_RUN_LENGTH: u32 = 4;
+/// This many samples (80 ms) of speech have stopped the agent.
+const MIN_ONSET_SAMPLE_COUNT: u32 = 640;
 /// A source may pause its audio for this many samples (300 ms) after a key press.
 const MAX_PAUSE_AFTER_PRESS: u32 = 2400;
 const FRAME_SAMPLE_COUNT: u32 = FRAME_BYTES as u32;
@@ -81,8 +86,20 @@ impl RtpReceiver {
 
     /// Expects packets in silence too. The time before the first one is then a stall, in which the caller may be speaking.
     pub fn assume_continuous_source(&mut self) {
-        self.depacketizer.may_stall_in_speech = true;
+        self.depacketizer.stall_sample_limit = MAX_STALL_SAMPLE_COUNT;
         self.depacketizer.suppression.sends_silence = true;
+    }
+
+    /// Continues the wait of the previous gateway, whose audio stopped in speech. It is logged as a
+    /// loss, because an owner without frames is replaced.
+    pub fn assume_interrupted_speech(&mut self) {
+        let limit = &mut self.depacketizer.stall_sample_limit;
+        *limit = (*limit).max(INTERRUPTED_SPEECH_DELAY.div_duration_f64(SAMPLE_DURATION) as u32);
+    }
+
+    /// Returns the SSRC of a source that has suppressed a silence.
+    pub fn get_pausing_ssrc(&self) -> Option<u32> {
+        (self.reorder_buffer.ssrc()).filter(|_| self.depacketizer.suppression.has_paused)
     }
 
     /// `is_established` starts the silence timer, which otherwise starts at the first packet.
@@ -137,6 +154,14 @@ impl RtpReceiver {
                     .handle_packet(now, packet, continuity, timeline)
             },
         );
+        // The controller must learn at once that the caller has started to speak or to type.
+        if self.reorder_buffer.is_wait_extended()
+            && (self.depacketizer.parse_event(&packet).is_some()
+                || self.depacketizer.speech_sample_count < MIN_ONSET_SAMPLE_COUNT
+                    && has_speech(&packet))
+        {
+            self.reorder_buffer.has_urgent_packet = true;
+        }
         Some(())
     }
 
@@ -149,7 +174,7 @@ impl RtpReceiver {
         let overdue = (now - self.depacketizer.next_audio_at.unwrap_or(now))
             .saturating_sub(SAMPLE_DURATION * self.depacketizer.filled_sample_count);
         (self.depacketizer.keypad).start_press(now, key, KeyMethod::Info, overdue, timeline);
-        self.depacketizer.record_press(now, 0);
+        self.depacketizer.record_press(now, 0, timeline);
     }
 
     /// Confirms the current silence if the source's `packet_count` shows that nothing is missing.
@@ -165,12 +190,14 @@ impl RtpReceiver {
         {
             return;
         }
-        let counts = &mut self.depacketizer.counts;
-        let offset = packet_count.wrapping_sub(counts.packet_count);
-        counts.unverified_offset = Some(offset);
-        if offset == counts.offset && !self.depacketizer.is_delayed(timestamp) {
+        if self
+            .depacketizer
+            .counts
+            .record_report(timestamp, packet_count)
+            && !self.depacketizer.is_delayed(timestamp)
+        {
             self.depacketizer.verified_at = Some(now);
-            self.depacketizer.may_stall_in_speech = false;
+            self.depacketizer.stall_sample_limit = 0;
             timeline.resolve_silence(false);
         }
     }
@@ -207,20 +234,25 @@ impl RtpReceiver {
     }
 
     pub fn compute_scattered_loss_share(&self) -> f32 {
-        let counts = &self.depacketizer.counts;
-        counts.scattered_loss_count as f32 / counts.packet_count.max(1) as f32
+        self.depacketizer.counts.compute_scattered_loss_share()
     }
 
-    /// Returns whether the source has played music or an announcement in the current hold.
-    pub fn has_hold_sound(&self) -> bool {
-        (self.depacketizer.hold_sound.as_ref()).is_some_and(|sound| sound.has_sound)
-    }
-
-    /// See [`HoldSound::record_answer`].
-    pub fn record_hold_answer(&mut self, offered_at: Timestamp, now: Timestamp) {
-        if let Some(sound) = &mut self.depacketizer.hold_sound {
-            sound.record_answer(offered_at, now);
-        }
+    /// Prepares for the packets from `first_packet_at` until the answer that ends a hold at `now`. The
+    /// carrier may play announcements until it answers, and sends the caller's audio while a lost ACK is
+    /// retransmitted. So they are logged, but enter no turn.
+    pub fn handle_hold_answer(
+        &mut self,
+        first_packet_at: Timestamp,
+        now: Timestamp,
+        timeline: &mut Timeline,
+    ) {
+        let depacketizer = &mut self.depacketizer;
+        timeline.logs_input_on_hold = (depacketizer.hold_sound.as_ref())
+            .is_some_and(|sound| sound.may_caller_precede_answer(now - first_packet_at));
+        // The packets cover the time that the timer has filled since.
+        let elapsed = first_packet_at - depacketizer.next_audio_at.unwrap_or(first_packet_at);
+        let filled_count = &mut depacketizer.filled_sample_count;
+        *filled_count = (*filled_count).min(elapsed.div_duration_f64(SAMPLE_DURATION) as u32);
     }
 
     pub fn handle_address_change(&mut self) {
@@ -229,17 +261,10 @@ impl RtpReceiver {
         }
     }
 
-    /// Forgets the time that the timer has filled since `time`, because retained packets cover it.
-    pub fn rewind_silence(&mut self, time: Timestamp) {
-        let elapsed = time - self.depacketizer.next_audio_at.unwrap_or(time);
-        let filled_count = &mut self.depacketizer.filled_sample_count;
-        *filled_count = (*filled_count).min(elapsed.div_duration_f64(SAMPLE_DURATION) as u32);
-    }
-
-    /// `is_discarding_caller` means that the timeline is on hold although the carrier sends the caller's audio,
-    /// which is logged but not recognized.
-    pub fn set_discarding_caller(&mut self, is_discarding_caller: bool) {
-        self.depacketizer.is_discarding_caller = is_discarding_caller;
+    /// Logs a gap, so that the agent asks again.
+    pub fn report_gap(&mut self, now: Timestamp, timeline: &mut Timeline) {
+        self.flush_packets(now, timeline);
+        self.depacketizer.report_discarded_input(now, timeline);
     }
 
     /// Logs a gap unless the line was complete until just before a hang-up at `now`. No later packet
@@ -251,10 +276,7 @@ impl RtpReceiver {
             verified_at,
             ..
         } = &self.depacketizer;
-        let has_missing_packets = counts
-            .unverified_offset
-            .is_some_and(|offset| offset != counts.offset);
-        if has_missing_packets || now - verified_at.unwrap_or(now) > MAX_HANG_UP_DELAY {
+        if counts.has_missing_packets() || now - verified_at.unwrap_or(now) > MAX_HANG_UP_DELAY {
             timeline.resolve_silence(true);
             timeline.push_loss(MAX_HANG_UP_DELAY.div_duration_f64(SAMPLE_DURATION) as usize);
         }
@@ -285,19 +307,6 @@ impl RtpReceiver {
     }
 }
 
-/// Relates the packets seen to the count in the source's sender reports.
-#[derive(Default)]
-struct PacketCounts {
-    /// Packets that were delivered or logged as lost.
-    packet_count: u32,
-    /// Packets that were lost in runs of up to [`MAX_SCATTERED_RUN_LENGTH`].
-    scattered_loss_count: u32,
-    /// Packets that the source sent before the first one seen here.
-    offset: u32,
-    /// The difference at the last report. It becomes `offset` if the next packet shows no loss.
-    unverified_offset: Option<u32>,
-}
-
 /// Handles packets in sequence order.
 #[derive(Default)]
 struct Depacketizer {
@@ -316,6 +325,8 @@ struct Depacketizer {
     filled_sample_count: u32,
     is_silence_announced: bool,
     is_in_speech: bool,
+    /// The length of the speech that the stream ends with.
+    speech_sample_count: u32,
     /// The samples that the source may skip for the key presses since the last audio, or 0 without any.
     press_sample_count: u32,
     /// Lost packets whose length the next audio will show.
@@ -325,10 +336,8 @@ struct Depacketizer {
     /// The samples received since the last speech or suppressed silence.
     quiet_sample_count: u32,
     is_source_continuous: bool,
-    /// A continuous source's last audio was speech or went to another gateway, and no sender report has shown a pause since.
-    may_stall_in_speech: bool,
-    /// See [`RtpReceiver::set_discarding_caller`].
-    is_discarding_caller: bool,
+    /// This many samples after the last audio are missing speech, unless the source shows a pause.
+    stall_sample_limit: u32,
     /// The current hold has kept the caller's speech or key from the agent.
     has_discarded_input: bool,
     /// A tone that is detected within this many blocks may have started at the previous gateway.
@@ -373,13 +382,9 @@ impl Depacketizer {
                 0
             }
         };
-        self.counts.packet_count = self.counts.packet_count.wrapping_add(lost_count + 1);
-        if lost_count <= MAX_SCATTERED_RUN_LENGTH {
-            self.counts.scattered_loss_count =
-                self.counts.scattered_loss_count.saturating_add(lost_count);
-        }
-        if let (Some(offset), 0) = (self.counts.unverified_offset.take(), lost_count) {
-            self.counts.offset = offset;
+        let pause = self.next_timestamp.map(|start| (start, packet.timestamp()));
+        if self.counts.record_packet(lost_count, pause) {
+            timeline.resolve_silence(true);
         }
         if matches!(packet.payload_type(), PCMU | PCMA) && !packet.payload().is_empty() {
             return self.handle_audio(now, packet, lost_count, timeline);
@@ -475,10 +480,9 @@ impl Depacketizer {
 
     /// Returns whether the next overdue frame is missing speech, which must not end the caller's turn.
     fn is_stalled(&self) -> bool {
-        self.may_stall_in_speech
-            && !self.is_silence_announced
+        !self.is_silence_announced
             && self.press_sample_count == 0
-            && self.filled_sample_count < MAX_STALL_SAMPLE_COUNT
+            && self.filled_sample_count < self.stall_sample_limit
     }
 
     /// Makes the timer produce frames as soon as audio is overdue.
@@ -506,21 +510,13 @@ impl Depacketizer {
         if !std::mem::replace(&mut self.is_aligned, true) {
             timeline.align_frame(compute_frame_offset(packet.timestamp(), payload.len()));
         }
-        for chunk in payload.chunks(FRAME_BYTES) {
-            let samples = &mut [0; FRAME_BYTES][..chunk.len()];
-            samples.copy_from_slice(chunk);
-            if packet.payload_type() == PCMA {
-                convert_alaw_to_ulaw(samples);
-            }
-            if self.hold_sound.is_some() {
-                let mut audio = SILENCE;
-                audio[..samples.len()].copy_from_slice(samples);
-                if is_speech(&audio) {
-                    self.record_sound(now);
-                }
-            }
+        if self.hold_sound.is_some() && has_speech(packet) {
+            self.record_sound(now, timeline);
+        }
+        for (mut audio, sample_count) in decode_chunks(packet) {
+            let samples = &mut audio[..sample_count];
             self.replace_tones(now, samples, timeline);
-            if self.is_discarding_caller {
+            if timeline.logs_input_on_hold {
                 timeline.push_audio_on_hold(now, samples);
             } else {
                 timeline.push_audio(samples);
@@ -541,7 +537,17 @@ impl Depacketizer {
             self.suppression.record_audio(self.quiet_sample_count);
         }
         self.is_source_continuous |= self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
-        self.may_stall_in_speech = self.is_source_continuous && self.is_in_speech;
+        self.stall_sample_limit = match self.is_source_continuous && self.is_in_speech {
+            true if self.suppression.sends_all_silence() => MEDIA_TIMEOUT_SAMPLE_COUNT,
+            true => MAX_STALL_SAMPLE_COUNT,
+            false => 0,
+        };
+        self.speech_sample_count = match self.is_in_speech {
+            true => self
+                .speech_sample_count
+                .saturating_add(payload.len() as u32),
+            false => 0,
+        };
     }
 
     /// Logs what lies between the previous audio and `packet` as loss or as suppressed silence.
@@ -639,7 +645,7 @@ impl Depacketizer {
     }
 
     fn handle_event(&mut self, now: Timestamp, event: TelephoneEvent, timeline: &mut Timeline) {
-        self.record_press(now, event.duration);
+        self.record_press(now, event.duration, timeline);
         match (self.presses.handle_event(event), event.get_key()) {
             (true, Some(key)) => {
                 self.keypad
@@ -651,21 +657,21 @@ impl Depacketizer {
     }
 
     /// A continuous source gets no timer, which would log the time of a stall after the press twice.
-    fn record_press(&mut self, now: Timestamp, event_duration: u32) {
+    fn record_press(&mut self, now: Timestamp, event_duration: u32, timeline: &Timeline) {
         let elapsed = now - self.next_audio_at.unwrap_or(now);
         let sample_count = event_duration.max(elapsed.div_duration_f64(SAMPLE_DURATION) as u32);
         self.press_sample_count = self
             .press_sample_count
             .max(sample_count.saturating_add(MAX_PAUSE_AFTER_PRESS));
-        self.record_sound(now);
+        self.record_sound(now, timeline);
         if !self.is_source_continuous {
             self.announce_silence(now);
         }
     }
 
     /// Records speech or a key, which the agent does not get on hold.
-    fn record_sound(&mut self, now: Timestamp) {
-        self.has_discarded_input |= self.is_discarding_caller;
+    fn record_sound(&mut self, now: Timestamp, timeline: &Timeline) {
+        self.has_discarded_input |= timeline.logs_input_on_hold;
         if let Some(sound) = &mut self.hold_sound {
             sound.record_sound(now);
         }
@@ -712,6 +718,24 @@ impl Depacketizer {
             due_at + first_delay.max(JITTER_ALLOWANCE + SAMPLE_DURATION * self.filled_sample_count)
         })
     }
+}
+
+/// Iterates over an audio packet as padded μ-law frames, each with its number of samples.
+fn decode_chunks(packet: &RtpPacket) -> impl Iterator<Item = (Audio, usize)> {
+    packet.payload().chunks(FRAME_BYTES).map(|chunk| {
+        let mut audio = SILENCE;
+        let samples = &mut audio[..chunk.len()];
+        samples.copy_from_slice(chunk);
+        if packet.payload_type() == PCMA {
+            convert_alaw_to_ulaw(samples);
+        }
+        (audio, chunk.len())
+    })
+}
+
+fn has_speech(packet: &RtpPacket) -> bool {
+    matches!(packet.payload_type(), PCMU | PCMA)
+        && decode_chunks(packet).any(|(audio, _)| is_speech(&audio))
 }
 
 /// Returns the index in its frame of a packet's first sample. It does not depend on earlier packets, so

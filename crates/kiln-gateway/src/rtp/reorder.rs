@@ -15,6 +15,10 @@ use crate::timeline::SAMPLE_DURATION;
 /// How long later packets wait for a missing one. A packet that comes too late raises it, up to the maximum.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(40);
 const MAX_REORDER_TIMEOUT: Duration = Duration::from_millis(200);
+/// The wait has the maximum length until it has expired this many times, so the line loses packets.
+const EXTENDED_WAIT_COUNT: u8 = 3;
+/// A longer run of missing packets is an outage, and does not extend the wait.
+const MAX_LATE_RUN_LENGTH: i16 = 4;
 const MAX_BUFFERED_COUNT: usize = 16;
 /// The limits of RFC 3550, appendix A.1. A packet beyond them may start a new sequence.
 const MAX_DROPOUT: i16 = 3000;
@@ -46,6 +50,10 @@ pub(super) struct ReorderBuffer {
     pub has_started: bool,
     ssrc: Option<u32>,
     timeout: Duration,
+    /// How many more waits of [`MAX_REORDER_TIMEOUT`] may expire.
+    pub extended_wait_count: u8,
+    /// A buffered packet must not wait for longer than `timeout`.
+    pub has_urgent_packet: bool,
     /// The current sequence has had audio or comfort noise, so it is no recording of a key press.
     has_audio: bool,
     previous_source: Option<(u32, Timestamp)>,
@@ -69,6 +77,8 @@ impl Default for ReorderBuffer {
             has_started: false,
             ssrc: None,
             timeout: REORDER_TIMEOUT,
+            extended_wait_count: EXTENDED_WAIT_COUNT,
+            has_urgent_packet: false,
             has_audio: false,
             previous_source: None,
             next_sequence: 0,
@@ -119,8 +129,15 @@ impl ReorderBuffer {
             bytes: bytes.to_vec(),
         };
         match self.get_offset(sequence) {
-            0 => self.deliver_packet(packet, Continuity::Follows { lost_count: 0 }, deliver),
+            0 => {
+                let delay = now - self.get_wait_start().unwrap_or(now);
+                if delay > self.timeout {
+                    self.raise_timeout(delay);
+                }
+                self.deliver_packet(packet, Continuity::Follows { lost_count: 0 }, deliver)
+            }
             offset @ 1..=MAX_DROPOUT => {
+                self.has_urgent_packet &= !self.buffered.is_empty();
                 if let Err(index) = self
                     .buffered
                     .binary_search_by_key(&offset, |packet| self.get_offset(packet.sequence))
@@ -138,8 +155,7 @@ impl ReorderBuffer {
                 } else if self.fingerprints[get_slot(sequence)].is_none() {
                     let delay =
                         SAMPLE_DURATION * self.last_timestamp.wrapping_sub(packet.timestamp());
-                    self.timeout =
-                        (delay + REORDER_TIMEOUT).clamp(self.timeout, MAX_REORDER_TIMEOUT);
+                    self.raise_timeout(delay);
                 }
                 return;
             }
@@ -163,6 +179,7 @@ impl ReorderBuffer {
             {
                 return;
             }
+            self.extended_wait_count -= u8::from(lost_count > 0 && self.is_wait_extended());
             let packet = self.buffered.remove(0);
             self.deliver_packet(&packet.parse(), Continuity::Follows { lost_count }, deliver);
         }
@@ -173,10 +190,28 @@ impl ReorderBuffer {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        self.buffered
-            .iter()
-            .map(|packet| packet.received_at + self.timeout)
-            .min()
+        let timeout = match self.is_wait_extended() {
+            true => MAX_REORDER_TIMEOUT,
+            false => self.timeout,
+        };
+        Some(self.get_wait_start()? + timeout)
+    }
+
+    /// Returns whether packets are waiting for [`MAX_REORDER_TIMEOUT`].
+    pub fn is_wait_extended(&self) -> bool {
+        (self.buffered.first())
+            .is_some_and(|first| self.get_offset(first.sequence) <= MAX_LATE_RUN_LENGTH)
+            && self.has_started
+            && self.extended_wait_count > 0
+            && !self.has_urgent_packet
+    }
+
+    fn get_wait_start(&self) -> Option<Timestamp> {
+        self.buffered.iter().map(|packet| packet.received_at).min()
+    }
+
+    fn raise_timeout(&mut self, delay: Duration) {
+        self.timeout = (delay + REORDER_TIMEOUT).clamp(self.timeout, MAX_REORDER_TIMEOUT);
     }
 
     fn change_source(

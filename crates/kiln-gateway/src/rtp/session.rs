@@ -10,11 +10,11 @@ use rand::{Rng, SeedableRng};
 use rtcp_types::{Compound, Packet};
 use rtp_types::RtpPacket;
 
-use super::RtpParameters;
 use super::latch::{SourceLatch, Verdict};
 use super::receiver::RtpReceiver;
 use super::sender::{Datagram, RtpSender, TALKSPURT_GAP};
 use super::srtp::SrtpDecryptor;
+use super::{ConfirmedSource, RtpParameters};
 use crate::media::MediaEnd;
 use crate::timeline::Timeline;
 
@@ -160,6 +160,11 @@ impl RtpSession {
         (self.parameters, self.last_received_at) = (parameters, now);
     }
 
+    /// See [`RtpReceiver::assume_interrupted_speech`].
+    pub fn assume_interrupted_speech(&mut self) {
+        self.receiver.assume_interrupted_speech();
+    }
+
     /// Returns whether the carrier is expected to send packets during silence too.
     pub fn expects_continuous_packets(&self) -> bool {
         self.receiver.is_source_continuous() && !self.is_on_hold()
@@ -172,6 +177,17 @@ impl RtpSession {
         (!self.is_on_hold()
             && std::mem::replace(&mut self.is_reported_continuous, is_continuous) != is_continuous)
             .then_some(is_continuous)
+    }
+
+    /// Returns the source at the negotiated address, once. One that never pauses is left out, because it
+    /// reaches the next owner before any other port's probation ends.
+    pub fn poll_confirmed_source(&mut self) -> Option<ConfirmedSource> {
+        let address = self.parameters.remote.as_ref()?.rtp_address;
+        let ssrc = self.receiver.get_pausing_ssrc()?;
+        let confirmed = &mut self.parameters.confirmed_source;
+        (matches!(self.latch, SourceLatch::Negotiated)
+            && confirmed.is_none_or(|source| source.address != address))
+        .then(|| *confirmed.insert(ConfirmedSource { address, ssrc }))
     }
 
     /// Returns whether the carrier has yet to accept the re-INVITE of an adoption or a handover.
@@ -233,9 +249,16 @@ impl RtpSession {
             packet = &plaintext;
         }
         if verdict == Verdict::Undecided {
+            let ssrc = RtpPacket::parse(packet).ok()?.ssrc();
+            let is_stranger = (self.parameters.confirmed_source).is_some_and(|confirmed| {
+                confirmed.address == remote.rtp_address && confirmed.ssrc != ssrc
+            });
+            return (!is_stranger).then(|| self.latch.retain_packet(now, source, packet));
+        }
+        if source == remote.rtp_address && self.latch.get_translated_source().is_some() {
+            // The audio so far may be a stranger's.
             RtpPacket::parse(packet).ok()?;
-            self.latch.retain_packet(now, source, packet);
-            return Some(());
+            self.receiver.report_gap(now, timeline);
         }
         if self.receiver.handle_packet(now, packet, timeline).is_none() {
             let is_rate_limited = RtpPacket::parse(packet).is_ok();
@@ -331,19 +354,17 @@ impl RtpSession {
 
     /// Starts or ends the hold in `timeline`, after the packets that precede the change.
     pub fn set_hold(&mut self, now: Timestamp, is_on_hold: bool, timeline: &mut Timeline) {
-        let ends_hold = timeline.is_on_hold() && !is_on_hold;
-        if ends_hold && self.receiver.has_hold_sound() && !self.is_move_pending() {
-            // The carrier may play its hold audio until it answers.
-            let offered_at = (self.early_packets.iter().flatten().next())
-                .map_or(now, |packet| packet.received_at);
+        if timeline.is_on_hold()
+            && !is_on_hold
+            && !self.is_move_pending()
+            && let Some(first) = self.early_packets.iter().flatten().next()
+        {
+            self.receiver
+                .handle_hold_answer(first.received_at, now, timeline);
             self.release_early_packets(timeline);
-            self.receiver.record_hold_answer(offered_at, now);
         }
         self.receiver.set_hold(now, is_on_hold, timeline);
-        if ends_hold && let Some(packet) = self.early_packets.iter().flatten().next() {
-            self.receiver.rewind_silence(packet.received_at);
-        }
-        (self.receiver).set_discarding_caller(is_on_hold && !self.is_on_hold());
+        timeline.logs_input_on_hold = is_on_hold && !self.is_on_hold();
         if !(self.is_move_pending() || self.parameters.is_answer_pending && self.is_on_hold()) {
             self.release_early_packets(timeline);
         }

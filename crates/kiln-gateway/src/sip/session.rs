@@ -32,7 +32,7 @@ use super::server::{DialogQueue, SipServer, send_capabilities, send_reply};
 use super::session_timer::SessionTimer;
 use super::transport::Protocol;
 use crate::leg::{Command, Leg, LegEvent, LegOutcome};
-use crate::rtp::UNORDERED_KEY;
+use crate::rtp::{ConfirmedSource, UNORDERED_KEY};
 
 /// How long RTP is still accepted after a BYE, which may have overtaken it.
 const LAST_PACKET_DELAY: std::time::Duration = std::time::Duration::from_millis(150);
@@ -50,6 +50,7 @@ pub(crate) struct SessionState {
     /// The carrier sends RTP during silence too.
     #[serde(default)]
     is_source_continuous: bool,
+    confirmed_source: Option<ConfirmedSource>,
     #[serde(default)]
     probe_support: ProbeSupport,
 }
@@ -285,6 +286,10 @@ impl Session {
             LegEvent::OwnershipChanged(ownership) => self.handle_ownership(ownership).await,
             LegEvent::ContinuityChanged(is_continuous) => {
                 self.state.is_source_continuous = is_continuous;
+                self.save_state().await;
+            }
+            LegEvent::SourceConfirmed(source) => {
+                self.state.confirmed_source = Some(source);
                 self.save_state().await;
             }
             LegEvent::ProbeRequested => self.send_probe(),

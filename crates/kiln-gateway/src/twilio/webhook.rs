@@ -25,8 +25,9 @@ const STREAM_TIMEOUT: Duration = Duration::from_secs(10);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(4);
 /// A call ends when this many of its streams in a row have not reached the gateway.
 const MAX_MISSING_STREAM_COUNT: u32 = 3;
-/// Twilio may ring for 5 s longer than the dial timeout.
-const DIAL_MARGIN: Duration = Duration::from_secs(8);
+/// Twilio may ring for 5 s longer than the dial timeout, and retry the outcome's webhook for 15 s, which then
+/// waits for [`ADOPTION_TIMEOUT`].
+const DIAL_MARGIN: Duration = Duration::from_secs(25);
 
 /// The fields of a webhook request.
 pub(super) struct Form(pub Vec<(String, String)>);
@@ -168,6 +169,8 @@ impl Webhooks {
             (Err(LegOutcome::Failed), number) => {
                 twiml::build_apology(number.as_deref(), credentials.call_id)
             }
+            // The call has closed as transferred, but the caller is still waiting.
+            (Err(_), _) if attempt.follows_dial => twiml::build_apology(None, credentials.call_id),
             (Err(_), _) => twiml::HANG_UP.to_owned(),
         }
     }
@@ -310,6 +313,7 @@ impl Webhooks {
                 | LegEvent::ContinuityChanged(_)
                 | LegEvent::Started(_)
                 | LegEvent::ProbeRequested
+                | LegEvent::SourceConfirmed(_)
                 | LegEvent::OwnershipChanged(_) => {}
                 LegEvent::CopyChanged(value) => _ = has_copy.send_replace(value),
                 LegEvent::Ended(_) => return,

@@ -61,6 +61,7 @@ pub struct ControllerState {
     /// The gateway to which the controller reports that it hears nothing.
     pub unheard_gateway: String,
     pub hears_no_gateway: bool,
+    pub is_speech_interrupted: bool,
     /// Some gateway cannot read a masked resume token.
     pub has_old_gateway: bool,
     /// The gateway to which the controller reports a round trip of 150 ms.
@@ -382,6 +383,7 @@ impl ControllerState {
                 route,
                 Reply::SourceState(SourceState {
                     carrier_state,
+                    is_speech_interrupted: Some(self.is_speech_interrupted),
                     ..state
                 }),
             ),

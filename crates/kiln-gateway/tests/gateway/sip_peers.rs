@@ -3,6 +3,7 @@
 use std::io::{BufReader, Read};
 
 use kiln_gateway::{Listeners, Settings, SipCredentials};
+use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::CloseReason;
 
 use crate::cluster::{Cluster, connect_stream};
@@ -365,4 +366,20 @@ fn gateway_with_one_silent_call_reports_a_cut_once_its_probes_are_unanswered() {
     }
     assert!(!(cluster.lock_controller().carrier_verdicts).contains(&Some(false)));
     cluster.wait_for_controller(|state| state.carrier_verdicts.contains(&Some(false)));
+}
+
+#[test]
+fn adopter_logs_missing_packets_as_loss_if_the_frames_stopped_in_speech() {
+    for (is_in_speech, expected) in [(true, CallerFrame::LOST), (false, CallerFrame::SUPPRESSED)] {
+        let mut cluster = Cluster::start();
+        let gateways = [(); 2].map(|()| cluster.start_gateway());
+        let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+        cluster.lock_controller().is_speech_interrupted = is_in_speech;
+        (cluster.lock_controller()).request_adoption(&gateways[1].name);
+        carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+        cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.leg == 1));
+        let controller = cluster.lock_controller();
+        let first_frame = controller.frames.iter().find(|frame| frame.leg == 1);
+        assert_eq!(first_frame.unwrap().flags, expected);
+    }
 }

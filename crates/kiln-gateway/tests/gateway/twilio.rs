@@ -838,3 +838,28 @@ fn webhook_urls_keep_their_earlier_format_during_an_upgrade() {
     let response = twilio.post_form(&cluster.start_gateway(), &redirect, VOICE_FORM);
     assert!(response.contains("<Connect>"), "{response}");
 }
+
+#[test]
+fn dial_failure_returns_to_the_agent_after_retries_and_gets_the_apology_after_the_close() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    cluster.settings.twilio.transfer_to = Some("+15550142".to_owned());
+    let gateway = cluster.start_gateway();
+    let (mut stream, redirect) = twilio.start_call(&cluster, &gateway);
+    (cluster.lock_controller()).request_end(CloseReason::Transferred);
+    cluster.wait_for_controller(|state| state.carrier_state.starts_with(br#"{"twilio_transfer""#));
+    stream.send_audio(20, &[1; 160]);
+    assert_eq!(stream.receive_audio(), None);
+    let dial = twilio.post_form(&gateway, &redirect, VOICE_FORM);
+    // The gateway logs hold frames in real time: 25 s of ringing, and one retry.
+    for second in 1..=30 {
+        cluster.wait_for_controller(|state| {
+            state.close_reason.is_some() || state.frames.len() >= 50 * second
+        });
+    }
+    for expected_verb in ["<Connect>", "<Say>"] {
+        let action = extract_text(&dial, "action=\"", '#');
+        let twiml = twilio.post_form(&gateway, action, "CallSid=CA1&DialCallStatus=no-answer");
+        assert!(twiml.contains(expected_verb), "{twiml}");
+        cluster.lock_controller().close_reason = Some(CloseReason::Transferred);
+    }
+}

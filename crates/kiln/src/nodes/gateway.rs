@@ -18,8 +18,14 @@ const HEAP_BYTES_PER_CALL: usize = 128 << 10;
 pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
     load_apology(&settings)?;
+    // SIP is left out, because its default `public_ip` needs the host's name to resolve.
+    let listeners = Listeners {
+        twilio: (settings.twilio.auth_token_file.is_some())
+            .then(|| context.spec.get_listen_address(Port::Twilio)),
+        ..Default::default()
+    };
     settings
-        .validate(&Listeners::default())
+        .validate(&listeners)
         .with_context(|| context.config.path.display().to_string())
 }
 

@@ -35,12 +35,10 @@ impl HoldSound {
         }
     }
 
-    /// Records that the answer that ends the hold was awaited from `offered_at` until `now`. If that
-    /// allows for a lost ACK, the caller may have followed the music without a pause.
-    pub fn record_answer(&mut self, offered_at: Timestamp, now: Timestamp) {
-        if now - offered_at >= MIN_RETRANSMISSION_DELAY && self.last_sound_at > offered_at {
-            self.last_onset_at = Some(now);
-        }
+    /// Returns whether the caller may have spoken in the `duration` before the answer that ends the
+    /// hold. If that allows for a lost ACK, the caller may have followed the music without a pause.
+    pub fn may_caller_precede_answer(&self, duration: Duration) -> bool {
+        !self.has_sound || duration >= MIN_RETRANSMISSION_DELAY
     }
 
     /// Returns whether the last sound may be the caller's, if the hold ends at `now`.

@@ -15,7 +15,8 @@ pub(super) const MIN_PAUSE_SAMPLE_COUNT: i32 = 8000;
 pub(super) struct SuppressionHistory {
     /// The source has sent a long silence, and has not paused since.
     pub sends_silence: bool,
-    has_paused: bool,
+    pub has_paused: bool,
+    has_sent_long_silence: bool,
     /// The last talkspurt with speech went on after that speech.
     has_hangover: bool,
     has_speech_since_pause: bool,
@@ -30,6 +31,7 @@ impl SuppressionHistory {
             MAX_HANGOVER_SAMPLE_COUNT
         };
         self.sends_silence |= quiet_sample_count >= limit;
+        self.has_sent_long_silence |= quiet_sample_count >= MAX_QUIET_SAMPLE_COUNT;
         self.has_speech_since_pause |= quiet_sample_count == 0;
     }
 
@@ -39,6 +41,11 @@ impl SuppressionHistory {
         if std::mem::take(&mut self.has_speech_since_pause) {
             self.has_hangover = quiet_sample_count >= MIN_HANGOVER_SAMPLE_COUNT;
         }
+    }
+
+    /// Returns whether the source has sent more silence than any hangover, and has never paused.
+    pub fn sends_all_silence(&self) -> bool {
+        self.has_sent_long_silence && !self.has_paused
     }
 
     /// Returns whether a pause at this point would be like the source's earlier ones.

@@ -27,10 +27,11 @@ struct Line {
 }
 
 impl Line {
-    /// Creates a line whose first packet is not delayed.
+    /// Creates a line whose first packet is not delayed, and which has had its extended waits.
     fn new() -> Self {
         let mut receiver = RtpReceiver::default();
         receiver.reorder_buffer.has_started = true;
+        receiver.reorder_buffer.extended_wait_count = 0;
         receiver.configure(Timestamp::ZERO, [Some(EVENT), None], true);
         Self {
             receiver,
@@ -1036,8 +1037,8 @@ fn delayed_duplicates_of_a_press_are_one_key() {
 }
 
 /// Sends 50 packets, of which every tenth is 120 ms late.
-fn send_late_packets() -> String {
-    let (mut line, mut sequences) = (Line::new(), Vec::from_iter(0..50));
+fn send_late_packets(mut line: Line) -> String {
+    let mut sequences = Vec::from_iter(0..50);
     sequences
         .chunks_mut(10)
         .for_each(|chunk| chunk[1..8].rotate_left(1));
@@ -1049,16 +1050,63 @@ fn send_late_packets() -> String {
 
 #[test]
 fn reorder_timeout_grows_after_a_late_packet() {
-    assert_eq!(send_late_packets()[10..], "a".repeat(40));
+    assert_eq!(send_late_packets(Line::new())[10..], "a".repeat(40));
+}
+
+fn start_line_without_losses() -> Line {
+    let mut line = Line::new();
+    line.receiver.reorder_buffer = ReorderBuffer::default();
+    line.receiver.reorder_buffer.has_started = true;
+    line
 }
 
 #[test]
-#[should_panic(expected = "the first late packet was discarded")]
-fn known_issue_first_packet_that_misses_the_reorder_timeout_is_a_gap() {
-    assert!(
-        !send_late_packets().contains('_'),
-        "the first late packet was discarded"
+fn first_late_packet_of_a_call_is_logged_in_order() {
+    assert_eq!(
+        send_late_packets(start_line_without_losses()),
+        "a".repeat(50)
     );
+}
+
+/// Sends the packets with `sequences`, which are speech from `first_speech_sequence` on.
+fn send_reordered_speech(first_speech_sequence: u16, sequences: &[u16]) -> String {
+    let mut line = start_line_without_losses();
+    for &sequence in sequences {
+        let sample = if sequence < first_speech_sequence {
+            0xFE
+        } else {
+            b'0'
+        };
+        line.send_packet(PCMU, sequence, u32::from(sequence) * 160, &[sample; 160]);
+        line.advance_ms(20);
+    }
+    line.take_summary()
+}
+
+#[test]
+fn wait_for_a_missing_packet_is_extended_in_speech_but_not_at_its_onset() {
+    let sequences = [0, 1, 2, 3, 5, 6, 7, 8, 9, 4];
+    assert_eq!(send_reordered_speech(0, &sequences), "0".repeat(10));
+    assert_eq!(send_reordered_speech(5, &sequences[..6]), "_00");
+}
+
+#[test]
+fn wait_for_a_missing_packet_is_short_after_three_losses() {
+    let mut line = start_line_without_losses();
+    let mut loss_sequences = Vec::new();
+    for sequence in (0..80).filter(|sequence| sequence % 20 != 1) {
+        line.send_audio(sequence, sequence.into(), 'a');
+        loss_sequences.extend(line.take_summary().contains('_').then_some(sequence));
+    }
+    assert_eq!(loss_sequences, [11, 31, 51, 63]);
+}
+
+#[test]
+#[should_panic(expected = "the late packet was discarded")]
+fn known_issue_packet_that_misses_the_longest_wait_is_logged() {
+    let sequences = Vec::from_iter((0..5).chain(6..30).chain([5]));
+    let logged_count = send_reordered_speech(0, &sequences).matches('0').count();
+    assert_eq!(logged_count, 30, "the late packet was discarded");
 }
 
 #[test]
@@ -1076,15 +1124,60 @@ fn press_excuses_only_a_short_jump_of_a_continuous_source() {
 }
 
 #[test]
-#[should_panic(expected = "the adopter logged the stall as silence")]
-fn known_issue_stall_in_speech_is_silence_after_a_move_on_a_suppressing_trunk() {
+fn stall_in_speech_is_a_loss_for_2_s_after_a_move_on_a_suppressing_trunk() {
     let mut line = Line::new();
-    line.send_packet(PCMU, 0, 0, &[b'0'; 160]);
     line.receiver = RtpReceiver::new(true);
+    line.receiver.assume_interrupted_speech();
     line.receiver.configure(line.now, [None, None], true);
-    line.advance_ms(1500);
+    line.advance_ms(2100);
+    assert_eq!(line.take_summary(), "_".repeat(100) + "...");
+}
+
+#[test]
+fn stall_in_speech_is_a_loss_until_the_media_timeout_if_the_source_sends_all_its_silence() {
+    let mut line = Line::new();
+    for sequence in 0..150 {
+        line.send_audio(sequence, sequence.into(), 'a');
+    }
+    line.send_packet(PCMU, 150, 150 * 160, &[b'0'; 160]);
+    line.take_frames();
+    line.advance_ms(50_000);
+    assert_eq!(line.take_summary(), "_".repeat(2497));
+}
+
+/// A relay renumbers two talkspurts consecutively. Between them, each of `reports` has the frame index
+/// and the packet count of a sender report. Returns whether a loss was logged.
+fn is_relayed_loss_logged(reports: &[(u32, u32)]) -> bool {
+    let mut line = Line::new();
+    line.send_audio(0, 0, 'a');
+    line.advance_ms(500);
+    for &(frame_index, count) in reports {
+        line.advance_ms(500);
+        (line.receiver).handle_sender_report(
+            line.now,
+            line.ssrc,
+            frame_index * 160,
+            count,
+            &mut line.timeline,
+        );
+    }
+    line.send_audio(1, 100, 'b');
+    line.take_summary().contains('!')
+}
+
+#[test]
+fn sender_report_reveals_a_talkspurt_that_was_lost_before_a_relay() {
+    assert!(is_relayed_loss_logged(&[(50, 1), (75, 16)]));
+    assert!(!is_relayed_loss_logged(&[(50, 1), (75, 1)]));
+    // The report has overtaken the second talkspurt.
+    assert!(!is_relayed_loss_logged(&[(50, 1), (115, 16)]));
+}
+
+#[test]
+#[should_panic(expected = "the lost talkspurt was logged as silence")]
+fn known_issue_talkspurt_that_was_lost_before_a_relay_is_a_gap_without_reports() {
     assert!(
-        !line.take_summary().contains('.'),
-        "the adopter logged the stall as silence"
+        is_relayed_loss_logged(&[]),
+        "the lost talkspurt was logged as silence"
     );
 }

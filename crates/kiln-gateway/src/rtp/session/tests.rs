@@ -27,6 +27,7 @@ fn build_parameters() -> RtpParameters {
         is_adopted: false,
         is_answer_pending: false,
         is_source_continuous: false,
+        confirmed_source: None,
         sends_silence: true,
     }
 }
@@ -559,8 +560,8 @@ fn sound_that_starts_just_before_the_end_of_a_hold_is_a_gap() {
 }
 
 /// Ends a hold of `hold_sample` by an answer that follows `frame_count` frames of `sample`.
-/// Returns whether a sound was logged, and whether a gap was.
-fn answer_late(hold_sample: u8, sample: u8, frame_count: usize) -> (bool, bool) {
+/// Returns the number of frames with a sound, which must all be on hold, and whether a gap was logged.
+fn answer_late(hold_sample: u8, sample: u8, frame_count: usize) -> (usize, bool) {
     let mut call = TestCall::new(build_parameters());
     call.apply_parameters(build_parameters_for(NEGOTIATED, true));
     call.run_frames(100, &[(NEGOTIATED, hold_sample)]);
@@ -573,23 +574,63 @@ fn answer_late(hold_sample: u8, sample: u8, frame_count: usize) -> (bool, bool) 
     call.run_frames(5, &[(NEGOTIATED, 0xFF)]);
     let frames = Vec::from_iter(call.timeline.drain_frames());
     let loss_flags = CallerFrame::LOST | CallerFrame::REVEALS_LOSS;
+    let sounds = frames.iter().filter(|frame| frame.audio[0] != 0xFF);
+    assert!(
+        sounds
+            .clone()
+            .all(|frame| frame.flags & CallerFrame::ON_HOLD != 0)
+    );
     (
-        frames.iter().any(|frame| frame.audio[0] != 0xFF),
+        sounds.count(),
         frames.iter().any(|frame| frame.flags & loss_flags != 0),
     )
 }
 
 #[test]
 fn hold_audio_before_an_answer_is_no_speech_and_is_a_gap_if_the_ack_may_have_been_lost() {
-    assert_eq!(answer_late(0xFF, 0xFF, 50), (false, false));
-    assert_eq!(answer_late(2, 2, 10), (false, false));
-    assert_eq!(answer_late(2, 1, 25), (false, true));
+    assert_eq!(answer_late(0xFF, 0xFF, 50), (0, false));
+    assert_eq!(answer_late(2, 2, 10), (0, false));
+    assert_eq!(answer_late(2, 1, 25), (25, true));
 }
 
 #[test]
-#[should_panic(expected = "the announcement was logged")]
-fn known_issue_announcement_that_starts_before_the_answer_ending_a_silent_hold_is_speech() {
-    assert!(!answer_late(0xFF, 2, 100).0, "the announcement was logged");
+fn sound_before_the_answer_that_ends_a_silent_hold_is_logged_but_enters_no_turn() {
+    for frame_count in [5, 25, 100] {
+        assert_eq!(answer_late(0xFF, 2, frame_count), (frame_count, true));
+    }
+}
+
+#[test]
+fn adopter_hears_another_port_only_with_the_confirmed_ssrc() {
+    let mut call = TestCall::new(build_parameters());
+    for _ in 0..2 {
+        assert!(call.session.poll_confirmed_source().is_none());
+        call.receive_packet(NEGOTIATED, &{
+            let mut packet = build_packet(call.sequence, 0xFE);
+            packet[3] = (call.sequence / 100) as u8;
+            packet
+        });
+        call.run_frames(100, &[]);
+    }
+    let confirmed = call.session.poll_confirmed_source().unwrap();
+    assert!(call.session.poll_confirmed_source().is_none());
+    for (ssrc, expected_count) in [(confirmed.ssrc, 20), (!confirmed.ssrc, 0)] {
+        let mut call = TestCall::new(RtpParameters {
+            is_adopted: true,
+            confirmed_source: Some(ConfirmedSource { ssrc, ..confirmed }),
+            ..build_parameters()
+        });
+        call.run_frames(20, &[(TRANSLATED, 1)]);
+        assert_eq!(call.take_samples(), vec![1; expected_count]);
+    }
+}
+
+#[test]
+fn negotiated_address_starts_with_a_gap_after_another_port() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(20, &[(SAME_HOST_STRANGER, 66)]);
+    call.run_frames(20, &[(NEGOTIATED, 1)]);
+    assert_eq!(call.take_flags(), [CallerFrame::LOST; 30]);
 }
 
 #[test]
@@ -602,17 +643,23 @@ fn known_issue_other_port_is_heard_until_the_negotiated_address_sends() {
 }
 
 #[test]
-#[should_panic(expected = "the key was discarded")]
-fn known_issue_key_during_a_transfer_is_not_logged() {
-    let mut call = TestCall::new(build_parameters());
-    call.session.set_hold(call.now, true, &mut call.timeline);
-    call.session
-        .handle_info_key(call.now, b'5', &mut call.timeline);
-    call.run_frames(10, &[(NEGOTIATED, 1)]);
-    assert!(
-        call.timeline
-            .drain_frames()
-            .any(|frame| frame.keypad == b'5'),
-        "the key was discarded"
-    );
+fn key_during_a_transfer_is_logged_on_hold_unless_the_carrier_holds_the_call() {
+    for (is_held_by_carrier, frame_count) in [(false, 10), (false, 0), (true, 10)] {
+        let mut call = TestCall::new(build_parameters_for(NEGOTIATED, is_held_by_carrier));
+        call.session.set_hold(call.now, true, &mut call.timeline);
+        (call.session).handle_info_key(call.now, b'5', &mut call.timeline);
+        call.run_frames(frame_count, &[(NEGOTIATED, 1)]);
+        call.timeline.handle_timeout(call.now);
+        let keys = (call.timeline.drain_frames())
+            .filter(|frame| frame.keypad != 0)
+            .map(|frame| (frame.keypad, frame.flags & CallerFrame::ON_HOLD));
+        let expected = (!is_held_by_carrier).then_some((b'5', CallerFrame::ON_HOLD));
+        assert_eq!(Vec::from_iter(keys), expected.as_slice());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the announcement was stored")]
+fn known_issue_announcement_before_a_slow_answer_is_not_stored() {
+    assert_eq!(answer_late(2, 2, 100).0, 0, "the announcement was stored");
 }

@@ -118,6 +118,7 @@ fn parse_invite(
         timer: None,
         has_pending_refer: false,
         is_source_continuous: false,
+        confirmed_source: None,
         probe_support: ProbeSupport::from_invite(invite),
     };
     (state.apply_request(invite)).map_err(|(status, header)| (status, Some(header)))?;
