@@ -97,6 +97,10 @@ impl RtpReceiver {
         *limit = (*limit).max(INTERRUPTED_SPEECH_DELAY.div_duration_f64(SAMPLE_DURATION) as u32);
     }
 
+    pub fn get_ssrc(&self) -> Option<u32> {
+        self.reorder_buffer.ssrc()
+    }
+
     /// Returns the SSRC of a source that has suppressed a silence.
     pub fn get_pausing_ssrc(&self) -> Option<u32> {
         (self.reorder_buffer.ssrc()).filter(|_| self.depacketizer.suppression.has_paused)

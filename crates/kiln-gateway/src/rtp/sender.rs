@@ -108,19 +108,22 @@ impl RtpSender {
         }
     }
 
-    /// Returns what the carrier's `blocks` show about this source's audio.
-    pub fn handle_report_blocks<'a>(
+    /// Returns the one of `blocks` that is about this source.
+    pub fn find_report_block<'a>(
+        &self,
+        mut blocks: impl Iterator<Item = ReportBlock<'a>>,
+    ) -> Option<ReportBlock<'a>> {
+        blocks.find(|block| block.ssrc() == self.ssrc)
+    }
+
+    /// Returns what that `block` shows about this source's audio.
+    pub fn handle_report_block(
         &mut self,
         now: Timestamp,
+        block: &ReportBlock,
         scattered_share: f32,
-        mut blocks: impl Iterator<Item = ReportBlock<'a>>,
     ) -> PlayoutReport {
-        (blocks.find(|block| block.ssrc() == self.ssrc))
-            .map(|block| {
-                self.playout_loss
-                    .handle_report(now, &block, scattered_share)
-            })
-            .unwrap_or_default()
+        self.playout_loss.handle_report(now, block, scattered_share)
     }
 
     /// Builds an RTCP report for `now`, which is `unix_ms` on the wall clock.

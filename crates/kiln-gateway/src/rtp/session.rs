@@ -309,7 +309,12 @@ impl RtpSession {
         datagram: &[u8],
         timeline: &mut Timeline,
     ) -> Option<()> {
-        if !(self.latch).is_rtcp_source(self.parameters.remote.as_ref()?, source) {
+        let remote = self.parameters.remote.as_ref()?;
+        // A report from another port must name one of the call's SSRCs.
+        let mut is_from_carrier = self.latch.is_rtcp_source(remote, source);
+        if !is_from_carrier
+            && !(remote.list_ips().chain([remote.rtcp_address.ip()])).any(|ip| ip == source.ip())
+        {
             return None;
         }
         let plaintext;
@@ -319,32 +324,42 @@ impl RtpSession {
             packet = &plaintext;
         }
         let scattered_share = self.receiver.compute_scattered_loss_share();
-        let playout = match Compound::parse(packet).ok()?.next()?.ok()? {
-            Packet::Sr(report) => {
-                self.receiver.handle_sender_report(
-                    now,
-                    report.ssrc(),
-                    report.rtp_timestamp(),
-                    report.packet_count(),
-                    timeline,
+        let (mut packets, mut playout) = (Compound::parse(packet).ok()?, None);
+        for packet in [packets.next()?.ok()?]
+            .into_iter()
+            .chain(packets.map_while(Result::ok))
+        {
+            let block = match &packet {
+                Packet::Sr(report) => {
+                    is_from_carrier |= self.receiver.get_ssrc() == Some(report.ssrc());
+                    self.receiver.handle_sender_report(
+                        now,
+                        report.ssrc(),
+                        report.rtp_timestamp(),
+                        report.packet_count(),
+                        timeline,
+                    );
+                    self.sender.find_report_block(report.report_blocks())
+                }
+                Packet::Rr(report) => self.sender.find_report_block(report.report_blocks()),
+                _ => None,
+            };
+            if let Some(block) = block.filter(|_| playout.is_none()) {
+                playout = Some(
+                    self.sender
+                        .handle_report_block(now, &block, scattered_share),
                 );
-                self.sender
-                    .handle_report_blocks(now, scattered_share, report.report_blocks())
             }
-            Packet::Rr(report) => {
-                self.sender
-                    .handle_report_blocks(now, scattered_share, report.report_blocks())
+        }
+        if let Some(playout) = &playout {
+            if playout.has_loss {
+                timeline.report_playout_loss();
             }
-            _ => Default::default(),
-        };
-        if playout.has_loss {
-            timeline.report_playout_loss();
+            if let Some(expires_at) = playout.expires_at {
+                timeline.record_playout_report(expires_at);
+            }
         }
-        if let Some(expires_at) = playout.expires_at {
-            timeline.record_playout_report(expires_at);
-        }
-        self.last_received_at = now;
-        Some(())
+        (is_from_carrier || playout.is_some()).then(|| self.last_received_at = now)
     }
 
     /// Handles a key that the carrier sent in a SIP `INFO` request.

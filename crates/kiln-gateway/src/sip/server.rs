@@ -1,9 +1,10 @@
 //! Routes SIP requests to their dialogs, and answers those outside a dialog.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use kiln_client::Invitation;
 use rsipstack::dialog::authenticate::Credential;
@@ -24,6 +25,8 @@ use crate::{Listeners, Settings, SipSettings};
 const DIALOG_QUEUE_LENGTH: usize = 16;
 /// `Retry-After` stops all of a carrier's requests to this gateway, so only a drain sends it.
 const DRAIN_RETRY_AFTER_SECONDS: u32 = 30;
+/// How long a carrier retransmits a request to its first destination (timer F of RFC 3261).
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(32);
 
 pub(crate) struct SipServer {
     pub(super) transport: Arc<SipTransport>,
@@ -32,6 +35,9 @@ pub(crate) struct SipServer {
     pub(super) credential: Option<Credential>,
     dialogs: Mutex<HashMap<DialogKey, mpsc::Sender<Input>>>,
     invites: Mutex<HashSet<InviteKey>>,
+    started_at: Instant,
+    /// The dialogs that have recently moved to another gateway, oldest first.
+    moved_dialogs: parking_lot::Mutex<VecDeque<(Instant, DialogKey)>>,
 }
 
 /// Identifies a call's first INVITE, whatever its branch: its dialog key without our tag, and its CSeq.
@@ -90,6 +96,8 @@ impl SipServer {
             credential,
             dialogs: Mutex::default(),
             invites: Mutex::default(),
+            started_at: Instant::now(),
+            moved_dialogs: Default::default(),
         });
         let dispatcher = server.clone();
         tokio::spawn(async move {
@@ -136,6 +144,21 @@ impl SipServer {
         is_new.then(|| InviteRegistration(self.clone(), key))
     }
 
+    pub(super) fn record_moved_dialog(&self, key: &DialogKey) {
+        let mut dialogs = self.moved_dialogs.lock();
+        let expired_count =
+            dialogs.partition_point(|(time, _)| time.elapsed() >= TRANSACTION_TIMEOUT);
+        dialogs.drain(..expired_count);
+        dialogs.push_back((Instant::now(), key.clone()));
+    }
+
+    /// Returns whether a request may have been sent before its dialog left this process or the previous one.
+    fn may_have_moved(&self, key: &DialogKey) -> bool {
+        self.started_at.elapsed() < TRANSACTION_TIMEOUT
+            || (self.moved_dialogs.lock().iter())
+                .any(|(time, moved_key)| moved_key == key && time.elapsed() < TRANSACTION_TIMEOUT)
+    }
+
     /// Builds the 503 that makes the carrier try another server.
     pub(super) fn build_refusal(&self) -> (StatusCode, Option<Header>) {
         let header = self
@@ -163,12 +186,14 @@ impl SipServer {
         match (dialog, request.method) {
             (Some(dialog), _) => match dialog.try_reserve() {
                 Ok(permit) => permit.send(Input::Request(transaction)),
-                Err(_) => send_reply(
-                    transaction,
-                    StatusCode::ServerInternalError,
-                    [build_header("Retry-After", 1)],
-                ),
+                Err(_) => request_retry(transaction),
             },
+            // A 481 would end the call that another gateway serves (RFC 3261, section 12.2.1.2).
+            (None, method)
+                if !is_outside_dialog && method != Method::Bye && self.may_have_moved(&key) =>
+            {
+                request_retry(transaction)
+            }
             (None, Method::Invite) if is_outside_dialog => {
                 drop(tokio::spawn(session::answer_call(
                     self.clone(),
@@ -192,6 +217,15 @@ impl SipServer {
     fn lock_dialogs(&self) -> MutexGuard<'_, HashMap<DialogKey, mpsc::Sender<Input>>> {
         self.dialogs.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Fails the transaction, but not its dialog.
+fn request_retry(transaction: Box<Transaction>) {
+    send_reply(
+        transaction,
+        StatusCode::ServerInternalError,
+        [build_header("Retry-After", 1)],
+    )
 }
 
 /// Sends a final response with no body, and completes the transaction in the background.

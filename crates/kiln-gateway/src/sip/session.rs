@@ -281,7 +281,10 @@ impl Session {
             LegEvent::TransferRequested(reason) => self.start_transfer(reason).await,
             LegEvent::Ended(_) if self.role == Role::Copy => self.send_bye(false),
             LegEvent::Ended(LegOutcome::Failed) => self.rescue_call(),
-            LegEvent::Ended(LegOutcome::Moved) => self.phase = Phase::Ended,
+            LegEvent::Ended(LegOutcome::Moved) => {
+                self.server.record_moved_dialog(&self.state.dialog.key);
+                self.phase = Phase::Ended;
+            }
             LegEvent::Ended(outcome) => self.send_bye(outcome != LegOutcome::Completed),
             LegEvent::OwnershipChanged(ownership) => self.handle_ownership(ownership).await,
             LegEvent::ContinuityChanged(is_continuous) => {

@@ -6,7 +6,7 @@ use kiln_gateway::{Listeners, Settings, SipCredentials};
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::CloseReason;
 
-use crate::cluster::{Cluster, connect_stream};
+use crate::cluster::{Cluster, connect_stream, wait_until};
 use crate::sip::start_call;
 use crate::sip_carrier::{
     Carrier, bind_socket, build_rtp_packet, find_line, parse_media_address, parse_sequence,
@@ -382,4 +382,35 @@ fn adopter_logs_missing_packets_as_loss_if_the_frames_stopped_in_speech() {
         let first_frame = controller.frames.iter().find(|frame| frame.leg == 1);
         assert_eq!(first_frame.unwrap().flags, expected);
     }
+}
+
+#[test]
+fn request_for_a_dialog_that_may_have_moved_does_not_end_it() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+    let mut other_carrier = Carrier::new(gateways[0].sip_address);
+    other_carrier.to_header += ";tag=previous-process";
+    other_carrier.sequence = 100;
+    // The gateway logs suppressed frames in real time.
+    let mut is_ended = || {
+        other_carrier
+            .send_request("UPDATE", "", "")
+            .starts_with("SIP/2.0 481")
+    };
+    assert!(!is_ended());
+    while !is_ended() {
+        let frame_count = cluster.lock_controller().frames.len();
+        cluster.wait_for_controller(|state| state.frames.len() > frame_count + 50);
+    }
+    (cluster.lock_controller()).request_adoption(&gateways[1].name);
+    carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    assert!(carrier.receive_message().starts_with("ACK"));
+    wait_until(|| gateways[0].node.get_status().gauges["carrier_calls"] == 0.0);
+    carrier.gateway_address = gateways[0].sip_address;
+    wait_until(|| {
+        carrier
+            .send_request("UPDATE", "", "")
+            .starts_with("SIP/2.0 500")
+    });
 }

@@ -205,6 +205,10 @@ fn loss_is_attributed_to_the_gateway_only_after_it_drops_a_packet() {
 impl TestCall {
     /// Receives a report that ends `unreported_count` packets before the last one sent.
     fn receive_report(&mut self, unreported_count: i16, lost_count: u32) {
+        self.receive_packet(NEGOTIATED, &self.build_report(unreported_count, lost_count));
+    }
+
+    fn build_report(&self, unreported_count: i16, lost_count: u32) -> [u8; 56] {
         use rtcp_types::prelude::*;
         use rtcp_types::{ReceiverReport, ReportBlock};
 
@@ -223,7 +227,7 @@ impl TestCall {
             .add_report_block(block)
             .write_into(&mut report)
             .unwrap();
-        self.receive_packet(NEGOTIATED, &report);
+        report
     }
 
     /// Returns the flags of each frame that has any.
@@ -662,4 +666,22 @@ fn key_during_a_transfer_is_logged_on_hold_unless_the_carrier_holds_the_call() {
 #[should_panic(expected = "the announcement was stored")]
 fn known_issue_announcement_before_a_slow_answer_is_not_stored() {
     assert_eq!(answer_late(2, 2, 100).0, 0, "the announcement was stored");
+}
+
+#[test]
+fn reception_report_counts_from_any_port_of_the_carrier_and_anywhere_in_a_compound_packet() {
+    let sender_report = [&[0x80, 200, 0, 6][..], &[0; 24]].concat();
+    for (source, prefix, expected) in [
+        (TRANSLATED, &[][..], true),
+        (NEGOTIATED, &sender_report, true),
+        (STRANGER, &[], false),
+    ] {
+        let mut call = TestCall::new(build_parameters());
+        call.run_frames(250, &[(NEGOTIATED, 1)]);
+        call.receive_packet(source, &[prefix, &call.build_report(0, 20)].concat());
+        call.run_frames(1, &[(NEGOTIATED, 1)]);
+        let has_loss =
+            (call.take_flags().iter()).any(|flags| flags & CallerFrame::PLAYOUT_LOSS != 0);
+        assert_eq!(has_loss, expected, "{source}");
+    }
 }
