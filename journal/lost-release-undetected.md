@@ -1,7 +1,11 @@
-# `verify` missed a lost release
+# The loss of a sequence's last entry went unnoticed
 
-**Found by** a review of the documents, by a model. If a sequence's last object is deleted, new calls forget that the claim was paid, and `archive verify` reported nothing.
+**Found by** a review of the documents, by a model. With that object deleted, calls and operators forgot a refusal or a payment, and `archive verify` reported nothing.
 
-**Cause.** No object refers to the last entry. **Fix.** `verify` looks up each release that a call has logged.
+**Cause.** No object referred to the last entry.
 
-**Cost.** It reads the manifests twice, and each paid claim's sequence. A lost refusal is still not noticed. **Test.** `loss_of_a_calls_last_sequence_entry_is_detected`.
+**Fix.** Each entry is copied to `copies/` before its append is confirmed, and readers use the copy of a missing or damaged one. A first attempt only made `verify` look up the logged releases, which stopped no payment. That check remains for entries without a copy, and covers refusals too.
+
+**Cost.** One more listing for each read or append, and one more write for each entry. A sequence of 0.2.0 gets its copies at its next append.
+
+**Test.** `lost_refusal_or_release_still_forbids_a_release`, `refusal_stops_a_payout_after_the_loss_of_its_sequence_entry` and `loss_of_a_refusal_that_has_no_copy_is_detected`.

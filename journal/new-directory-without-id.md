@@ -7,11 +7,11 @@ only paths, for as long as they ran.
 They read the id once, before it existed.
 
 ## Fix
-The supervisor gives a directory that holds only its marker an id before it starts any node. Nodes started by hand or
+The supervisor, or a node that is started by hand, gives a directory that holds only its marker an id first. Nodes
 without the mount still know only the path.
 
 ## Cost
 None measured.
 
 ## Test
-`nodes_of_a_new_shared_directory_start_with_its_id`.
+`nodes_of_a_new_shared_directory_start_with_its_id` and `node_that_is_started_by_hand_gives_a_new_shared_directory_its_id`.

@@ -6,6 +6,7 @@
 |---|---|---|
 | `log_groups` from `[0, 1]` to `[0, 2]` waited 120 s | The new replica needs the port of the draining one | It is refused at once |
 | A removed host restarted its replaced replica for ever | The exit of a retired replica counted as a failed drain | A removed replica that is retired exits with 0 |
-| A certificate that is renewed after its expiry | Workers restart first, and cannot join controllers with the old one | None. Restart the service on each host |
+| A certificate that is renewed after its expiry | Workers restart first, and cannot join controllers with the old one | Nodes with an expired certificate restart together |
+| A valid authority that is replaced in one step | The same | It is refused at once |
 
-**Test.** The finder's scripts, on a cluster. CI has none.
+**Test.** `reload_waits_for_added_nodes_and_refuses_to_move_a_log_replica_onto_another`, `removed_log_replica_that_is_retired_counts_as_drained` and `certificates::`.

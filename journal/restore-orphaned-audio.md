@@ -1,18 +1,11 @@
-# A restore left erased audio that nothing could erase
+# A restore left audio that nothing could erase
 
-Found by an independent test of the operator's tools, by a model. A backup made during a call has its packs and no
-manifest. After a restore, `erase` did not find the call, in 2 of 2 runs.
+**Found by** an independent test of the operator's tools, by a model. A backup made during a call has its packs and no manifest. After a restore, `erase` did not find the call.
 
-## Cause
-Erasure found calls only by their manifests.
+**Cause.** Erasure found calls only by their manifests. A first fix covered `erase CALL_ID`, and only the call's first hour.
 
-## Fix
-`erase CALL_ID`, and the repetition after a restore, erase the packs of an id that has neither a manifest nor a live
-log. An erasure by caller that is first requested after the restore still misses them, because packs hold no number.
-Deleting all such audio was rejected: a restore that is still copying manifests looks the same.
+**Fix.** A pack's index has each caller's number. A restore records the period of packs that holds the lost calls, and `erase --caller` reads those indexes. An erasure continues while it finds audio. Deleting all such audio was rejected: a restore that is still copying manifests looks the same.
 
-## Cost
-Erasing an unknown id reads an hour of pack indexes before it fails.
+**Cost.** About 15 bytes for each part of a pack. `erase --caller` reads at least five minutes of pack indexes for each restore and each new log host.
 
-## Test
-`audio_of_a_call_that_was_in_progress_at_the_backup_is_erased`.
+**Test.** `erasure_by_caller_finds_the_audio_of_a_call_that_a_restore_has_lost`, `erasure_by_caller_names_lost_audio_whose_pack_has_no_number` and `audio_without_a_manifest_is_erased_beyond_its_first_hour`.

@@ -4,6 +4,6 @@
 
 **Cause.** The watermark followed the console's clock, and never falls. **Fix.** It never passes the newest archived call.
 
-**Cost.** None measured. A controller whose clock is over 15 minutes behind the console's and another controller's can still lose events.
+**Cost.** None measured.
 
 **Test.** The end of `calls_are_delivered_at_least_once_across_failures_and_a_lost_index`.

@@ -393,8 +393,8 @@ components:
         labels: { type: object, additionalProperties: { type: string } }
         is_sent: { type: boolean, description: A call or an operator may have sent the request }
         obstacle: { type: [string, "null"], description: Why an operator cannot execute it }
-        needs_audio_review: { type: boolean, description: The evidence has a defect besides the end of the call }
-        is_batch_eligible: { type: boolean, description: The only defect is that the call ended in the hold over ten minutes ago }
+        needs_audio_review: { type: boolean, description: The evidence has a defect besides the caller's hang-up }
+        is_batch_eligible: { type: boolean, description: The only defect is that the caller hung up in the hold over ten minutes ago }
         related_events:
           description: What happened to the other actions with the business key of a parked action
           type: array

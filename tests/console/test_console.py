@@ -200,7 +200,7 @@ def test_parked_payout_is_found_resolved_and_paid_once(page: Page, console: Cons
     page.get_by_role("button", name="Execute").click()
     expect(page.locator(".badge")).to_have_text("succeeded")
     repeated = console.read_json("actions", "resolve", action["id"], "--execute", "--operator=2")
-    expected_names = ["operator-1 (console.token)"] * 2 + ["2"]
+    expected_names = ["operator-1 (console.token)"] * 2 + ["2 (command)"]
     assert [entry["operator"] for entry in repeated["audit"]] == expected_names
     confirmation = page.evaluate("window.confirmation")
     assert PARKED_CALLER in confirmation and "amount: " in confirmation

@@ -7,9 +7,10 @@ use jiff::Timestamp;
 use kiln_protocol::CallId;
 use serde::{Deserialize, Serialize};
 
+use crate::detail::ActionDetail;
 use crate::{Admin, DAY_MS, Error, to_timestamp, to_unix_ms};
 
-const DEFAULT_DAY_COUNT: u64 = 7;
+pub(crate) const DEFAULT_DAY_COUNT: u64 = 7;
 const MAX_DAY_COUNT: u64 = 3660;
 
 /// What an operator did with a call.
@@ -48,11 +49,11 @@ pub struct AccessList {
     pub damaged_objects: Vec<String>,
 }
 
-fn build_day_collection(unix_ms: u64) -> String {
+pub(crate) fn build_day_collection(unix_ms: u64) -> String {
     format!("access-day-{}", to_timestamp(unix_ms).strftime("%F"))
 }
 
-fn build_call_collection(call_id: CallId) -> String {
+pub(crate) fn build_call_collection(call_id: CallId) -> String {
     format!("access-call-{call_id}")
 }
 
@@ -72,8 +73,27 @@ impl Admin {
         };
         let unix_ms = to_unix_ms(access.at);
         let name = format!("{unix_ms}-{:016x}", rand::random::<u64>());
-        self.put_json(&build_day_collection(unix_ms), &name, &access)?;
-        self.put_json(&build_call_collection(call_id), &name, &access)
+        let collection = build_day_collection(unix_ms);
+        self.put_json(&collection, &name, &access)?;
+        self.put_json(&build_call_collection(call_id), &name, &access)?;
+        self.restore_guard.copy_access(&collection, &name, &access)
+    }
+
+    /// Stores a read of each call of `actions`, whose evidence quotes its transcript.
+    pub fn record_evidence_reads(
+        &self,
+        operator: &str,
+        actions: &[ActionDetail],
+    ) -> Result<(), Error> {
+        let mut call_ids = Vec::from_iter(actions.iter().map(|action| action.call_id));
+        call_ids.dedup();
+        let record_read =
+            |&call_id: &CallId| self.record_access(operator, AccessKind::Read, call_id);
+        self.reader
+            .archive()
+            .map_concurrently(&call_ids, record_read)
+            .into_iter()
+            .collect()
     }
 
     /// Returns the entries of one call or of all. Without either argument, it covers seven days.
@@ -98,6 +118,7 @@ impl Admin {
                 .map(|day| build_day_collection(day * DAY_MS))
                 .collect(),
         };
+        (self.restore_guard).restore_accesses(call_id.map_or(first_day, |_| 0))?;
         let (archive, mut list) = (self.reader.archive(), AccessList::default());
         let listings = archive.map_concurrently(&collections, |collection| {
             archive.list_documents(collection)

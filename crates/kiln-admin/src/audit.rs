@@ -1,9 +1,12 @@
 //! What operators and other calls have done about a parked action, from its business key's sequence.
 
 use jiff::Timestamp;
-use kiln_consent::sequence::{Obstacle, check_append, find_effective_release, is_same_action};
+use kiln_archive::MAX_WRITE_DURATION;
+use kiln_consent::sequence::{
+    Obstacle, check_append, find_effective_release, get_known_length, is_same_action,
+};
 use kiln_protocol::CallId;
-use kiln_protocol::record::{Record, record::Kind};
+use kiln_protocol::record::{CloseReason, Record, record::Kind};
 use kiln_protocol::sequence::{Entry, EntryKind};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +78,10 @@ impl Admin {
         let is_closed = records
             .last()
             .is_some_and(|record| matches!(record.kind, Some(Kind::CallClosed(_))));
+        let close_reason = records.iter().find_map(|record| match &record.kind {
+            Some(Kind::LineClosed(closed)) => Some(closed.reason()),
+            _ => None,
+        });
         let duration_ms = to_milliseconds(records.last().map_or(0, |record| record.frame_count));
         let is_batch_due =
             kiln_net::read_unix_ms() >= call_id.unix_ms() + duration_ms + BATCH_DELAY_MS;
@@ -93,9 +100,12 @@ impl Admin {
             );
             // Until the log closes, a gateway may still deliver the caller's last words.
             action.needs_audio_review |= !is_closed && !action.is_sent;
+            // After any other ending, the caller may have gone on to withdraw.
+            action.needs_audio_review |=
+                close_reason != Some(CloseReason::CallerHungUp) && !action.is_sent;
             action.needs_audio_review &= action.state == ActionState::Parked;
             action.is_batch_eligible = is_batch_due
-                && !self.precedes_rollback(call_id)
+                && !self.may_lack_later_calls(call_id)?
                 && action.state == ActionState::Parked
                 && action.obstacle.is_none()
                 && !action.is_sent
@@ -104,9 +114,29 @@ impl Admin {
         Ok(actions)
     }
 
-    /// Returns whether the archive has lost calls that followed `call_id`, and their refusals.
-    pub(crate) fn precedes_rollback(&self, call_id: CallId) -> bool {
-        call_id.unix_ms() < self.safeguards.lock().rollback_unix_ms
+    /// Returns whether a restore or an erasure may have removed a later call's refusal unseen.
+    pub(crate) fn may_lack_later_calls(&self, call_id: CallId) -> Result<bool, Error> {
+        let safeguards = self.safeguards.lock().clone();
+        if call_id.unix_ms() < safeguards.rollback_unix_ms {
+            return Ok(true);
+        }
+        let Some(erased_ms) = safeguards.find_unchecked_erasure_unix_ms(call_id) else {
+            return Ok(false);
+        };
+        // The erasure has checked the calls that were archived before it.
+        let archived_ms = self.reader.archive().get_archived_unix_ms(call_id)?;
+        Ok(archived_ms
+            .is_none_or(|unix_ms| unix_ms + MAX_WRITE_DURATION.as_millis() as u64 >= erased_ms))
+    }
+
+    pub(crate) fn redact_audit_documents(&self, action_id: &str) -> Result<(), Error> {
+        for collection in DOCUMENT_COLLECTIONS {
+            if let Some(mut entry) = self.read_json::<AuditEntry>(collection, action_id)? {
+                crate::tombstone::redact_result(&mut entry.result);
+                self.put_json(collection, action_id, &entry)?;
+            }
+        }
+        Ok(())
     }
 
     fn read_audit_documents(&self, action: &mut ActionDetail) -> Result<(), Error> {
@@ -138,6 +168,7 @@ impl ActionDetail {
 
     fn apply_sequence(&mut self, entries: &[Entry]) {
         self.sequence_length = entries.len() as u32;
+        self.release.known_length = get_known_length(entries, &self.release);
         entries
             .iter()
             .for_each(|entry| self.add_sequence_entry(entry));

@@ -7,10 +7,10 @@ use kiln_net::read_unix_ms;
 use kiln_protocol::CallId;
 use serde::{Deserialize, Serialize};
 
-use crate::detail::{ActionState, decode_records};
+use crate::detail::{ActionState, decode_records, list_actions};
 use crate::index::{CallerNumber, Term};
 use crate::search::list_all_ids;
-use crate::tombstone::keep_payment_records;
+use crate::tombstone::{keep_payment_records, redact_result};
 use crate::{AccessKind, Admin, Error};
 
 /// What to erase.
@@ -77,6 +77,7 @@ impl Admin {
         if CallerNumber(caller) == CallerNumber("") {
             return Err(Error::InvalidRequest("`caller` is empty".to_owned()));
         }
+        self.reapply_decisions()?;
         // A cached listing could omit a call that has just begun.
         *self.live_calls.lock() = None;
         let list = self.find_all_calls(Term::Caller(CallerNumber(caller)))?;
@@ -99,13 +100,17 @@ impl Admin {
                     report.unresolved_calls.push(call.id);
                     continue;
                 }
-                Ok(Some(manifest)) => self.erase_manifest(manifest, &mut report),
+                Ok(Some(manifest)) => self.erase_if_resolved(manifest, &mut report),
                 Ok(None) => self
                     .read_log(call.id)
                     .map(|_| report.live_calls.push(call.id)),
                 Err(error) => Err(error.into()),
             };
             Error::collect_damage(result, &mut report.damaged_objects)?;
+        }
+        for call_id in self.list_orphaned_calls(caller, &mut report.damaged_objects)? {
+            record_access(call_id)?;
+            self.erase_without_manifest(call_id, &mut report)?;
         }
         self.index.refresh()?;
         Ok(report)
@@ -115,7 +120,11 @@ impl Admin {
     /// is damaged or missing becomes an empty tombstone.
     pub fn erase_call(&self, call_id: CallId) -> Result<ErasureReport, Error> {
         let archive = self.reader.archive();
-        let mut report = ErasureReport::default();
+        *self.live_calls.lock() = None;
+        let mut report = ErasureReport {
+            unavailable_log_groups: self.list_live_calls()?.unavailable_groups.clone(),
+            ..ErasureReport::default()
+        };
         match archive.read_manifest(call_id) {
             Ok(Some(manifest))
                 if manifest.erased_unix_ms.is_none()
@@ -124,19 +133,13 @@ impl Admin {
             {
                 report.unresolved_calls.push(call_id)
             }
-            Ok(Some(manifest)) => self.erase_manifest(manifest, &mut report)?,
+            Ok(Some(manifest)) => self.erase_if_resolved(manifest, &mut report)?,
             Ok(None) if !self.was_archived(call_id)? && !self.is_orphaned(call_id)? => {
                 self.read_log(call_id)?;
                 report.live_calls.push(call_id);
             }
             Err(error) if !error.is_data_loss() => return Err(error.into()),
-            _ => self.erase_manifest(
-                Manifest {
-                    call_id,
-                    ..Default::default()
-                },
-                &mut report,
-            )?,
+            _ => self.erase_without_manifest(call_id, &mut report)?,
         }
         self.index.refresh()?;
         Ok(report)
@@ -180,13 +183,9 @@ impl Admin {
                 Ok(Some(manifest)) if manifest.erased_unix_ms.is_none() => {
                     self.erase_manifest(manifest, &mut report)
                 }
-                Ok(None) if self.is_orphaned(call_id)? => self.erase_manifest(
-                    Manifest {
-                        call_id,
-                        ..Default::default()
-                    },
-                    &mut report,
-                ),
+                Ok(None) if self.is_orphaned(call_id)? => {
+                    self.erase_without_manifest(call_id, &mut report)
+                }
                 result => result
                     .map(|_| _ = checked_ids.insert(call_id))
                     .map_err(Error::from),
@@ -221,6 +220,54 @@ impl Admin {
                 .contains_key(&call_id))
     }
 
+    fn erase_without_manifest(
+        &self,
+        call_id: CallId,
+        report: &mut ErasureReport,
+    ) -> Result<(), Error> {
+        let manifest = Manifest {
+            call_id,
+            ..Default::default()
+        };
+        self.erase_manifest(manifest, report)
+    }
+
+    fn erase_if_resolved(
+        &self,
+        manifest: Manifest,
+        report: &mut ErasureReport,
+    ) -> Result<(), Error> {
+        if manifest.erased_unix_ms.is_none() {
+            if self.has_unresolved_action(&manifest)? {
+                report.unresolved_calls.push(manifest.call_id);
+                return Ok(());
+            }
+            (self.restore_guard)
+                .record_unchecked_erasure(&report.unavailable_log_groups, manifest.call_id)?;
+        }
+        self.erase_manifest(manifest, report)
+    }
+
+    /// Removes the tools' results from the audit records, except those of the payment record.
+    pub(crate) fn erase_tool_results(&self, manifest: &Manifest) -> Result<(), Error> {
+        if manifest.erased_unix_ms.is_some() || !manifest.needs_operator() {
+            return Ok(());
+        }
+        for action in list_actions(manifest.call_id, &decode_records(&manifest.records)?) {
+            if action.state == ActionState::Parked && !action.needs_consent() {
+                self.reader
+                    .archive()
+                    .redact_sequence(&action.release.business_key, |entry| {
+                        if entry.call_id == manifest.call_id {
+                            redact_result(&mut entry.result);
+                        }
+                    })?;
+                self.redact_audit_documents(&action.id)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The audio goes first: until the manifest is replaced, a retry still finds the call.
     fn erase_manifest(
         &self,
@@ -228,11 +275,8 @@ impl Admin {
         report: &mut ErasureReport,
     ) -> Result<(), Error> {
         let (archive, call_id) = (self.reader.archive(), manifest.call_id);
-        if self.has_unresolved_action(&manifest)? {
-            report.unresolved_calls.push(call_id);
-            return Ok(());
-        }
         archive.begin_erasure(call_id)?;
+        self.erase_tool_results(&manifest)?;
         let damaged = archive.erase_audio(&mut manifest)?;
         report
             .damaged_objects

@@ -23,7 +23,7 @@ use crate::{ActionQuery, Admin, CallListing, Error};
 
 const POLICY_LABEL: &str = "policy";
 /// Bounds the duration of an overlapping call plus the difference between two controllers' clocks.
-const MAX_START_LEAD_MS: u64 = 2 * 3_600_000;
+pub(crate) const MAX_START_LEAD_MS: u64 = 2 * 3_600_000;
 
 /// The live calls, and an index that held every archived call from some id on when they were listed.
 /// Searching it takes no lock that is held across archive requests, so request threads can share it.

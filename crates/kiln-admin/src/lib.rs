@@ -3,8 +3,10 @@
 //!
 //! The commands and the API share [`Admin`], which reads the log replicas and the archive.
 
+mod access_copies;
 mod access_log;
 mod audit;
+mod call_reader;
 pub mod console;
 pub mod detail;
 mod erasure;
@@ -14,6 +16,7 @@ mod later_calls;
 mod masking;
 mod monitoring;
 mod operators;
+mod orphaned_audio;
 mod parked;
 mod private_files;
 mod prometheus;
@@ -68,7 +71,7 @@ static RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
 /// Administrative access to one cluster's calls. Every method blocks. Threads can share it.
 pub struct Admin {
     settings: Settings,
-    reader: LogReader,
+    reader: call_reader::CallReader,
     index: index::SearchIndex,
     live_calls: search::LiveCallCache,
     restore_guard: RestoreGuard,
@@ -87,7 +90,7 @@ impl Admin {
         let archive = reader.archive().clone();
         Ok(Self {
             settings,
-            reader,
+            reader: call_reader::CallReader::new(reader),
             index: index::SearchIndex::open(
                 &data_directory.join(INDEX_DIRECTORY),
                 archive.clone(),
@@ -96,6 +99,12 @@ impl Admin {
             restore_guard: RestoreGuard::new(archive, data_directory),
             safeguards: Default::default(),
         })
+    }
+
+    /// Also reads the log groups that still drain after their removal from the cluster file.
+    pub fn with_removed_groups(mut self, access: kiln_net::ClusterAccess) -> Self {
+        self.reader.access = Some(access);
+        self
     }
 
     /// Puts back the revocations and resolutions that a restore has undone.
@@ -110,11 +119,7 @@ impl Admin {
         collection: &str,
         name: &str,
     ) -> Result<Option<T>, Error> {
-        let document = self.reader.archive().read_document(collection, name)?;
-        (document
-            .map(|json| serde_json::from_slice(&json))
-            .transpose())
-        .map_err(|error| Error::Decode(format!("{collection}/{name}: {error}")))
+        read_json(self.reader.archive(), collection, name)
     }
 
     fn put_json(&self, collection: &str, name: &str, value: &impl Serialize) -> Result<(), Error> {
@@ -130,6 +135,18 @@ impl Admin {
             .read_call(call_id)?
             .ok_or_else(|| Error::NotFound(format!("call {call_id}")))
     }
+}
+
+fn read_json<T: DeserializeOwned>(
+    archive: &kiln_archive::Archive,
+    collection: &str,
+    name: &str,
+) -> Result<Option<T>, Error> {
+    let document = archive.read_document(collection, name)?;
+    (document
+        .map(|json| serde_json::from_slice(&json))
+        .transpose())
+    .map_err(|error| Error::Decode(format!("{collection}/{name}: {error}")))
 }
 
 fn to_timestamp(unix_ms: u64) -> jiff::Timestamp {

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::detail::{ActionDetail, ActionState, decode_records};
 use crate::later_calls::{CallSnapshot, LaterFinding};
+use crate::tombstone::redact_result;
 use crate::{ActionQuery, Admin, Error, ToolRunner};
 
 const MAX_TEXT_BYTES: usize = 2000;
@@ -162,7 +163,7 @@ impl Admin {
         result.and_then(|()| self.read_parked_action(&action.id))
     }
 
-    /// Executes, oldest first, the actions whose only defect is that their call ended in the hold.
+    /// Executes, oldest first, the actions whose only defect is that the caller hung up in the hold.
     pub fn execute_batch(
         &self,
         batch: Batch,
@@ -376,10 +377,11 @@ impl Admin {
         } else if action.needs_audio_review && !resolution.has_reviewed_audio {
             "its evidence does not prove consent; listen to the recording, then state that you have reviewed the audio".to_owned()
         } else if action.needs_consent()
-            && self.precedes_rollback(action.call_id)
+            && self.may_lack_later_calls(action.call_id)?
             && !resolution.is_verified_unapplied
         {
-            "the archive was restored and has lost later calls, which may have refused or paid it; check with \
+            "later calls may have refused or paid it, and were lost when the archive was restored, \
+             or erased while its log group was unreachable; check with \
              the caller and the external system, then state that the action is verified as unapplied".to_owned()
         } else if (action.is_sent || action.needs_external_deduplication())
             && age >= SignedDuration::from_hours(lifetime_hours.into())
@@ -421,6 +423,10 @@ impl Admin {
             check_append(&entries, &append).map_err(|obstacle| build_conflict(action, obstacle))?;
         match admission {
             Admission::Stored(index) if entries[index] == append.entry => {
+                if !action.needs_consent() {
+                    // No erasure reaches a safeguard.
+                    redact_result(&mut append.entry.result);
+                }
                 (self.restore_guard).record_resolution(&action.id, index, &append)?;
                 Ok(true)
             }

@@ -5,31 +5,40 @@
 //! also remember the ends of the change streams, which show that a restore has lost calls.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use kiln_archive::Archive;
+use kiln_archive::{Archive, Marker, RestoreLoss};
 use kiln_protocol::sequence::Append;
 use kiln_protocol::{CallId, Message};
 
 use crate::Error;
-use crate::private_files::{create_private_directory, inherit_owner};
+use crate::later_calls::MAX_START_LEAD_MS;
+use crate::private_files::{create_private_directory, list_file_names, write_file};
 
 const COLLECTION: &str = "safeguards";
 const CURSOR_FILE: &str = "streams.json";
+/// Exists once a log replica of this host has seen the archive.
+const REPLICA_FILE: &str = "replica.seen";
 const REVOCATION: &str = "revocation-";
 const ERASURE: &str = "erasure-";
 const RESOLUTION: &str = "resolution-";
 const ROLLBACK: &str = "rollback-";
+/// Precedes the group, the erased call's start and the erasure's time.
+const UNCHECKED_ERASURE: &str = "unchecked-";
+/// The collection and the name of a document that is rewritten after each restore.
+const RESTORE_STAMP: &str = "restore";
+/// The content is a [`RestoreLoss`].
+const LOSS: &str = "loss-";
 
 /// The index and the nonce of each change stream's last list.
 type Cursors = BTreeMap<String, (u64, u64)>;
 
 /// One host's copy of the decisions. Processes can share its directory.
 pub struct RestoreGuard {
-    archive: Archive,
+    pub(crate) archive: Archive,
     directory: PathBuf,
 }
 
@@ -42,9 +51,17 @@ pub struct Safeguards {
 }
 
 impl Safeguards {
-    /// Returns whether any call was erased on request.
-    pub fn has_erasures(&self) -> bool {
-        self.names.iter().any(|name| name.starts_with(ERASURE))
+    /// Returns when a call that may follow `call_id` was last erased while its group was unreachable.
+    pub(crate) fn find_unchecked_erasure_unix_ms(&self, call_id: CallId) -> Option<u64> {
+        let prefix = format!("{UNCHECKED_ERASURE}{}-", call_id.log_group());
+        let names =
+            (self.names.range(prefix.clone()..)).map_while(|name| name.strip_prefix(&prefix));
+        let times = names.filter_map(|name| {
+            let (start_ms, erased_ms) = name.split_once('-')?;
+            (call_id.unix_ms() <= start_ms.parse::<u64>().ok()? + MAX_START_LEAD_MS)
+                .then_some(erased_ms.parse().ok()?)
+        });
+        times.max()
     }
 
     pub(crate) fn list_erased_calls(&self) -> Vec<CallId> {
@@ -59,12 +76,34 @@ impl RestoreGuard {
         Self { archive, directory }
     }
 
+    /// Returns whether the erasure of any call was requested.
+    pub fn has_erasures(&self) -> Result<bool, Error> {
+        let names = list_file_names(&self.get_directory()?)?;
+        Ok(names.iter().any(|name| name.starts_with(ERASURE))
+            || !self.archive.list_marked_calls(Marker::Erasing)?.is_empty())
+    }
+
     pub(crate) fn record_revocation(&self, token_hash: &str) -> Result<(), Error> {
         self.record_decision(&format!("{REVOCATION}{token_hash}"), Vec::new())
     }
 
     pub(crate) fn record_erasure(&self, call_id: CallId) -> Result<(), Error> {
         self.record_decision(&format!("{ERASURE}{call_id}"), Vec::new())
+    }
+
+    /// Records that calls up to `call_id` are erased, and may forbid the unknown actions of `groups`.
+    pub(crate) fn record_unchecked_erasure(
+        &self,
+        groups: &[u16],
+        call_id: CallId,
+    ) -> Result<(), Error> {
+        let (start_ms, erased_ms) = (call_id.unix_ms(), kiln_net::read_unix_ms());
+        groups.iter().try_for_each(|group| {
+            self.record_decision(
+                &format!("{UNCHECKED_ERASURE}{group}-{start_ms}-{erased_ms}"),
+                Vec::new(),
+            )
+        })
     }
 
     /// Records an entry that the sequence of the action `action_id` has stored at `index`.
@@ -88,11 +127,7 @@ impl RestoreGuard {
     pub fn synchronize_decisions(&self) -> Result<Safeguards, Error> {
         let directory = self.create_directory()?;
         self.detect_rollback(&directory)?;
-        let mut names = BTreeSet::new();
-        for entry in fs::read_dir(&directory)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            names.extend((!name.contains('.')).then_some(name));
-        }
+        let mut names = list_file_names(&directory)?;
         let archived_names = BTreeSet::from_iter(self.archive.list_documents(COLLECTION)?);
         for name in names.difference(&archived_names) {
             let content = fs::read(directory.join(name))?;
@@ -124,6 +159,33 @@ impl RestoreGuard {
         })
     }
 
+    /// Allows for a restore that no host can detect, because all were lost with the archive. For a log
+    /// replica, before [`Self::synchronize_decisions`]. It acts once on each host.
+    pub fn inspect_unknown_archive(&self) -> Result<(), Error> {
+        let directory = self.create_directory()?;
+        if !directory.join(REPLICA_FILE).exists() {
+            if let Some(loss) = self.archive.find_restore_loss(false)? {
+                write_loss(&directory, &loss)?;
+                if !loss.call_ids.is_empty() {
+                    write_rollback(&directory)?;
+                }
+            }
+            write_file(&directory, REPLICA_FILE, &[])?;
+        }
+        Ok(())
+    }
+
+    /// Like [`read_lost_calls`], but includes a restore that is not recorded yet. It writes nothing.
+    pub(crate) fn list_lost_calls(&self) -> Result<BTreeSet<CallId>, Error> {
+        let mut call_ids = read_lost_calls(&self.archive)?;
+        let known = read_cursors(&self.get_directory()?)?;
+        if self.select_valid_cursors(&known)? != known {
+            let loss = self.archive.find_restore_loss(true)?;
+            call_ids.extend(loss.into_iter().flat_map(|loss| loss.call_ids));
+        }
+        Ok(call_ids)
+    }
+
     /// Puts back the action's entries in case its sequence has lost the last one.
     pub(crate) fn reapply_resolutions(
         &self,
@@ -145,7 +207,12 @@ impl RestoreGuard {
                 .map_err(|error| Error::Decode(format!("{COLLECTION}/{name}: {error}")))?;
             self.archive.append_to_sequence(&append)?;
         } else if name.starts_with(ROLLBACK) {
-            // A backup may have a manifest without its marker.
+            // A backup may have a manifest without its marker and its change list.
+            (self.archive).replace_document(
+                RESTORE_STAMP,
+                RESTORE_STAMP,
+                name.to_owned().into(),
+            )?;
             self.archive.invalidate_parked_markers()?;
         }
         Ok(())
@@ -158,13 +225,9 @@ impl RestoreGuard {
         Ok(())
     }
 
-    fn detect_rollback(&self, directory: &Path) -> Result<(), Error> {
-        let known: Cursors = match fs::read(directory.join(CURSOR_FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Cursors::new(),
-            json => serde_json::from_slice(&json?).map_err(io::Error::from)?,
-        };
+    fn select_valid_cursors(&self, known: &Cursors) -> Result<Cursors, Error> {
         let mut cursors = known.clone();
-        for (stream, &(index, nonce)) in &known {
+        for (stream, &(index, nonce)) in known {
             match self.archive.read_change_list(stream, index) {
                 Ok(list) if list.nonce == nonce => {}
                 Err(kiln_archive::Error::Corrupt { .. }) => {}
@@ -172,16 +235,27 @@ impl RestoreGuard {
                 Err(error) => return Err(error.into()),
             }
         }
-        if cursors != known {
-            tracing::warn!("the archive has lost its latest calls, as after a restore");
-            let name = format!("{ROLLBACK}{}", kiln_net::read_unix_ms());
-            write_file(directory, &name, &[])?;
+        Ok(cursors)
+    }
+
+    fn detect_rollback(&self, directory: &Path) -> Result<(), Error> {
+        let known = read_cursors(directory)?;
+        let mut cursors = self.select_valid_cursors(&known)?;
+        // A record that this host has yet to copy dates the restore better than its own would.
+        let is_other_record =
+            |name: &String| name.starts_with(ROLLBACK) && !directory.join(name).exists();
+        if cursors != known
+            && !(self.archive.list_documents(COLLECTION)?.iter()).any(is_other_record)
+        {
+            if let Some(loss) = self.archive.find_restore_loss(true)? {
+                write_loss(directory, &loss)?;
+            }
+            write_rollback(directory)?;
         }
-        let erasure_streams = [kiln_archive::ERASURE_STREAM, kiln_archive::RETENTION_STREAM];
-        for stream in self.archive.list_streams()? {
+        for stream in self.archive.list_call_streams()? {
             let known_length = cursors.get(&stream).map_or(0, |(index, _)| index + 1);
             let length = self.archive.find_stream_length(&stream, known_length)?;
-            if length > known_length && !erasure_streams.contains(&&*stream) {
+            if length > known_length {
                 let result = self.archive.read_change_list(&stream, length - 1);
                 let list = Error::collect_damage(result.map_err(Error::from), &mut Vec::new())?;
                 cursors.extend(list.map(|list| (stream, (length - 1, list.nonce))));
@@ -195,13 +269,13 @@ impl RestoreGuard {
     }
 
     /// Each archive has its own subdirectory.
+    pub(crate) fn get_directory(&self) -> Result<PathBuf, Error> {
+        Ok((self.directory).join(format!("{:016x}", self.archive.read_id()?)))
+    }
+
     fn create_directory(&self) -> Result<PathBuf, Error> {
-        let directory = (self.directory).join(format!("{:016x}", self.archive.read_id()?));
-        if !directory.exists() {
-            create_private_directory(&directory)?;
-            (directory.ancestors().skip(1).take(2))
-                .try_for_each(|parent| File::open(parent)?.sync_all())?;
-        }
+        let directory = self.get_directory()?;
+        create_private_directory(&directory)?;
         Ok(directory)
     }
 }
@@ -210,12 +284,57 @@ fn parse_names<T: FromStr>(names: &BTreeSet<String>, prefix: &str) -> impl Itera
     (names.iter()).filter_map(move |name| name.strip_prefix(prefix)?.parse().ok())
 }
 
-/// Replaces a file atomically and durably.
-fn write_file(directory: &Path, name: &str, content: &[u8]) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    inherit_owner(file.path())?;
-    file.write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(directory.join(name))?;
-    File::open(directory)?.sync_all()
+fn read_cursors(directory: &Path) -> io::Result<Cursors> {
+    match fs::read(directory.join(CURSOR_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Cursors::new()),
+        json => Ok(serde_json::from_slice(&json?)?),
+    }
+}
+
+fn write_rollback(directory: &Path) -> io::Result<()> {
+    tracing::warn!("the archive has lost its latest calls, as after a restore");
+    let name = format!("{ROLLBACK}{}", kiln_net::read_unix_ms());
+    write_file(directory, &name, &[])
+}
+
+fn write_loss(directory: &Path, loss: &RestoreLoss) -> io::Result<()> {
+    let name = format!("{LOSS}{}-{}", loss.pack_unix_ms.end(), loss.call_ids.len());
+    write_file(directory, &name, &serde_json::to_vec(loss)?)
+}
+
+/// Returns what each recorded restore has lost.
+pub(crate) fn read_losses(
+    archive: &Archive,
+    damaged_objects: &mut Vec<String>,
+) -> Result<Vec<RestoreLoss>, Error> {
+    let mut losses = Vec::new();
+    for name in archive.list_documents(COLLECTION)? {
+        if name.starts_with(LOSS) {
+            let result = crate::read_json(archive, COLLECTION, &name);
+            losses.extend(Error::collect_damage(result, damaged_objects)?.flatten());
+        }
+    }
+    Ok(losses)
+}
+
+/// Returns the calls whose manifests are missing because of a restore, and not of damage.
+pub(crate) fn read_lost_calls(archive: &Archive) -> Result<BTreeSet<CallId>, Error> {
+    let losses = read_losses(archive, &mut Vec::new())?;
+    Ok(losses.into_iter().flat_map(|loss| loss.call_ids).collect())
+}
+
+/// Returns a value that changes when the archive is restored.
+pub(crate) fn read_restore_stamp(archive: &Archive) -> Result<i64, Error> {
+    let result = archive.read_document(RESTORE_STAMP, RESTORE_STAMP);
+    let name = Error::collect_damage(result.map_err(Error::from), &mut Vec::new())?.flatten();
+    let rollback_ms = name.and_then(|name| {
+        str::from_utf8(&name)
+            .ok()?
+            .strip_prefix(ROLLBACK)?
+            .parse::<u64>()
+            .ok()
+    });
+    // A backup omits the markers' confirmation, which shows a restore before any host has recorded it.
+    let confirmed_ms = archive.get_marker_confirmation_unix_ms()?;
+    Ok((rollback_ms.unwrap_or(0) + confirmed_ms.unwrap_or(0)) as i64)
 }

@@ -39,8 +39,12 @@ impl Admin {
         let live_ids = live.calls.iter().map(|call| call.call_id);
         let mut spared_ids: BTreeSet<_> = live_ids.filter(|&id| id < cutoff_id).collect();
         let mut damaged_objects = Vec::new();
-        let erased_count =
-            self.erase_manifests_before(cutoff_id, &mut spared_ids, &mut damaged_objects)?;
+        let erased_count = self.erase_manifests_before(
+            cutoff_id,
+            &live.unavailable_groups,
+            &mut spared_ids,
+            &mut damaged_objects,
+        )?;
         for (call_id, problem) in self.index.list_problems(list_all_ids().start..cutoff_id)? {
             spared_ids.insert(call_id);
             damaged_objects.push(problem);
@@ -75,6 +79,7 @@ impl Admin {
     fn erase_manifests_before(
         &self,
         cutoff_id: CallId,
+        unavailable_groups: &[u16],
         spared_ids: &mut BTreeSet<CallId>,
         damaged_objects: &mut Vec<String>,
     ) -> Result<usize, Error> {
@@ -87,6 +92,9 @@ impl Admin {
             manifest.check_complete()?;
             let is_spared =
                 forbidding_ids.contains(&call_id) || self.has_unresolved_action(&manifest)?;
+            if !is_spared {
+                self.erase_tool_results(&manifest)?;
+            }
             Ok((!is_spared).then_some(manifest))
         };
         let mut ids = list_all_ids().start..cutoff_id;
@@ -112,7 +120,9 @@ impl Admin {
                     None => _ = spared_ids.insert(call.id),
                 }
             }
-            if !manifests.is_empty() {
+            if let Some(newest) = manifests.first() {
+                (self.restore_guard)
+                    .record_unchecked_erasure(unavailable_groups, newest.call_id)?;
                 archive.erase_manifests(
                     RETENTION_STREAM,
                     &manifests,

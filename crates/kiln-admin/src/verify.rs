@@ -10,7 +10,7 @@ use kiln_protocol::CallId;
 use kiln_protocol::sequence::{Entry, EntryKind};
 use serde::Serialize;
 
-use crate::detail::{decode_records, list_actions};
+use crate::detail::{ActionState, decode_records, list_actions};
 use crate::{Admin, Error, to_unix_ms};
 
 const CALLS_PER_BATCH: usize = 16;
@@ -22,6 +22,8 @@ pub struct ArchiveReport {
     pub object_count: u64,
     /// What is wrong with each damaged or missing object, by path.
     pub problems: BTreeMap<String, String>,
+    /// Calls that were archived during a restored backup, which names them but lacks their manifests.
+    pub lost_calls: Vec<CallId>,
     /// Log groups without a reachable quorum, whose live calls were not checked.
     pub unavailable_log_groups: Vec<u16>,
 }
@@ -61,8 +63,24 @@ impl Admin {
             self.verify_unmarked_calls(&mut verification)?;
         }
         self.verify_live_calls(&live, &mut verification)?;
-        self.verify_releases(since.map_or(0, to_unix_ms), &mut verification)?;
+        self.verify_logged_entries(since.map_or(0, to_unix_ms), &mut verification)?;
+        // A damaged archive id is already reported.
+        let lost_ids =
+            Error::collect_damage(self.restore_guard.list_lost_calls(), &mut Vec::new())?;
+        let mut lost_calls = Vec::new();
+        for call_id in lost_ids.into_iter().flatten() {
+            let path = build_manifest_path(call_id).to_string();
+            if verification
+                .problems
+                .get(&path)
+                .is_some_and(|problem| problem == "missing")
+            {
+                verification.problems.remove(&path);
+                lost_calls.push(call_id);
+            }
+        }
         Ok(ArchiveReport {
+            lost_calls,
             object_count: verification.object_count,
             problems: verification.problems,
             unavailable_log_groups: live.unavailable_groups,
@@ -88,19 +106,18 @@ impl Admin {
         Ok(())
     }
 
-    /// Nothing in a sequence refers to its last entry, so each logged release is looked up in it.
-    fn verify_releases(
+    /// A sequence's last entry may lack a copy, so each logged release and refusal is looked up.
+    fn verify_logged_entries(
         &self,
         since_unix_ms: u64,
         verification: &mut Verification,
     ) -> Result<(), Error> {
         let archive = self.reader.archive();
         let call_ids = archive.list_calls(since_unix_ms..=u64::MAX)?;
-        for result in archive.map_concurrently(&call_ids, |&id| self.list_lost_releases(id)) {
+        for result in archive.map_concurrently(&call_ids, |&id| self.list_lost_entries(id)) {
             // A damaged object is already reported.
-            for id in Error::collect_damage(result, &mut Vec::new())?.unwrap_or_default() {
-                let problem =
-                    "its release is missing, so only the claims system stops a second payment";
+            for (id, problem) in Error::collect_damage(result, &mut Vec::new())?.unwrap_or_default()
+            {
                 verification
                     .problems
                     .insert(format!("sequences (action {id})"), problem.to_owned());
@@ -109,22 +126,32 @@ impl Admin {
         Ok(())
     }
 
-    fn list_lost_releases(&self, call_id: CallId) -> Result<Vec<String>, Error> {
+    fn list_lost_entries(&self, call_id: CallId) -> Result<Vec<(String, &'static str)>, Error> {
         let archive = self.reader.archive();
         let records = decode_records(&archive.read_manifest(call_id)?.unwrap_or_default().records)?;
-        let mut action_ids = Vec::new();
+        let mut problems = Vec::new();
         for action in list_actions(call_id, &records) {
             let is_release = |entry: &Entry| {
                 entry.kind() == EntryKind::Release && is_same_action(entry, &action.release.entry)
             };
-            if action.is_sent
-                && !action.needs_external_deduplication()
-                && !(archive.read_sequence(&action.release.business_key)?.iter()).any(is_release)
-            {
-                action_ids.push(action.id);
+            let is_refused = action.state == ActionState::Refused;
+            if action.needs_external_deduplication() || !(action.is_sent || is_refused) {
+                continue;
+            }
+            let entries = archive.read_sequence(&action.release.business_key)?;
+            let mut later_entries = entries.iter().skip(action.release.known_length as usize);
+            if action.is_sent && !entries.iter().any(is_release) {
+                let problem =
+                    "its release is missing, so only the claims system stops a second payment";
+                problems.push((action.id, problem));
+            } else if is_refused && !later_entries.any(|entry| entry.kind() == EntryKind::Refusal) {
+                problems.push((
+                    action.id,
+                    "its refusal is missing, so only its call's log has it",
+                ));
             }
         }
-        Ok(action_ids)
+        Ok(problems)
     }
 
     /// The replicas have deleted their copies of a live call's archived frames.

@@ -2,6 +2,9 @@
 //!
 //! The queue is in the search index, which may be lost. So the archive holds a watermark: every call
 //! with a lower id has been delivered. A new index queues all calls from the watermark again.
+//!
+//! An id has its controller's clock, so a new call can lie below the watermark. The change streams
+//! name those calls, and the archive also holds the positions up to which all of them are delivered.
 
 use std::time::Duration;
 
@@ -13,13 +16,16 @@ use kiln_net::read_unix_ms;
 use kiln_protocol::CallId;
 use serde_json::json;
 
+use crate::index::StreamPositions;
 use crate::masking::mask_call;
+use crate::restore_guard::read_lost_calls;
 use crate::search::{build_id_bound, list_all_ids};
 use crate::{Admin, CallState, Error, RUNTIME, Settings};
 
 const COLLECTION: &str = "webhook";
 const WATERMARK: &str = "watermark";
-/// The watermark trails the clock by this much, which covers a controller whose clock is behind.
+const POSITIONS: &str = "positions";
+/// The watermark trails the clock by this much, so that few calls are archived below it.
 const WATERMARK_DELAY_MS: u64 = 15 * 60 * 1000;
 const MAX_CONCURRENT_REQUESTS: u32 = 128;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -84,8 +90,11 @@ impl Admin {
     /// the number of calls that wait for a retry.
     pub fn deliver_calls(&self, webhook: &Webhook, unix_ms: u64) -> Result<u32, Error> {
         self.index.refresh()?;
-        self.index
-            .enqueue_deliveries(self.read_watermark(unix_ms)?)?;
+        let positions = self.index.get_stream_positions()?;
+        let delivered_positions = self.read_delivered_positions()?;
+        let watermark = self.read_watermark(unix_ms)?;
+        self.index.enqueue_deliveries(watermark)?;
+        (self.index).enqueue_late_deliveries(delivered_positions, &positions, watermark)?;
         loop {
             let call_ids = self
                 .index
@@ -118,7 +127,12 @@ impl Admin {
 
     /// Raises the watermark to the oldest call that is live or undelivered at `unix_ms`.
     pub fn advance_webhook_watermark(&self, unix_ms: u64) -> Result<(), Error> {
+        let mut positions = self.read_delivered_positions()?;
+        positions.extend(self.index.get_delivery_positions()?);
         let watermark = self.read_watermark(unix_ms)?;
+        if !self.index.has_delivery_before(watermark)? {
+            self.put_json(COLLECTION, POSITIONS, &positions)?;
+        }
         let limit = self.compute_watermark_limit(unix_ms)?;
         // Live calls are listed first, so a call that is archived in between is seen in the index.
         let live = self.reader.list_all_live_calls()?;
@@ -129,6 +143,17 @@ impl Admin {
             self.put_json(COLLECTION, WATERMARK, &oldest_id)?;
         }
         Ok(())
+    }
+
+    /// Starts at the end of each stream when the webhook is first enabled.
+    fn read_delivered_positions(&self) -> Result<StreamPositions, Error> {
+        if let Some(positions) = self.read_json(COLLECTION, POSITIONS)? {
+            return Ok(positions);
+        }
+        self.index.refresh()?;
+        let positions = self.index.get_stream_positions()?;
+        self.put_json(COLLECTION, POSITIONS, &positions)?;
+        Ok(positions)
     }
 
     /// Creates the watermark when the webhook is first enabled.
@@ -148,9 +173,17 @@ impl Admin {
         Ok(build_id_bound(end_ms.min(unix_ms - WATERMARK_DELAY_MS)))
     }
 
-    /// Returns `None` for an erased call. The audio is not read, as that would be all of the archive.
+    /// Returns `None` for an erased or lost call. The audio is not read, as that would be all of the archive.
     fn build_event(&self, call_id: CallId) -> Result<Option<String>, Error> {
-        let mut call = self.build_call_detail(&self.read_log(call_id)?, None, Vec::new())?;
+        let log = match self.read_log(call_id) {
+            Err(Error::NotFound(_))
+                if read_lost_calls(self.reader.archive())?.contains(&call_id) =>
+            {
+                return Ok(None);
+            }
+            result => result?,
+        };
+        let mut call = self.build_call_detail(&log, None, Vec::new())?;
         let event_type = match call.listing.close_reason.as_deref() {
             _ if call.listing.state == CallState::Erased => return Ok(None),
             Some("transferred") => "call.transferred",

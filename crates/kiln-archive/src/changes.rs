@@ -40,6 +40,13 @@ impl Archive {
         Ok(self.list_names(&STREAMS.into())?.collect())
     }
 
+    /// Returns the names of the streams that announce new manifests.
+    pub fn list_call_streams(&self) -> Result<Vec<String>, Error> {
+        let mut streams = self.list_streams()?;
+        streams.retain(|stream| ![ERASURE_STREAM, RETENTION_STREAM].contains(&stream.as_str()));
+        Ok(streams)
+    }
+
     /// Returns the index after the last list of `stream`. A `previous_length` saves requests.
     pub fn find_stream_length(&self, stream: &str, previous_length: u64) -> Result<u64, Error> {
         let find_last = |prefix: String| {

@@ -97,6 +97,11 @@ impl Archive {
                 }
             }
         }
+        // The call is longer than was assumed.
+        if (holding_ids.last()).is_some_and(|id| id.unix_ms() + UPLOAD_MARGIN_MS > last_ms) {
+            manifest.upload_unix_ms = vec![first_ms, last_ms + ASSUMED_DURATION_MS];
+            return self.erase_audio(manifest);
+        }
         Ok(damaged)
     }
 

@@ -8,6 +8,7 @@
 //! | `parked/…`, `erasing/…` | A [`Marker`] for each call that needs attention |
 //! | `slots/…`, `active/…` | The [`SlotOwner`] of each log slot, and the slots that may hold calls |
 //! | `sequences/…` | The requests, refusals, releases and results of each business key |
+//! | `copies/…` | A copy of each entry of `sequences/…` |
 //! | `documents/…` | Named documents, such as the audit records of resolved actions |
 //!
 //! [`Archive`] is blocking and can be shared by threads. An event loop uses [`ArchiveWorker`], and
@@ -26,6 +27,7 @@ mod markers;
 mod object_id;
 mod pack;
 mod request;
+mod restore;
 mod s3;
 mod sequence;
 mod settings;
@@ -44,6 +46,7 @@ pub use markers::Marker;
 pub use object_id::ObjectId;
 pub use pack::{AudioPart, PackPart, Recording};
 pub use request::{MemoryArchive, Request, Response};
+pub use restore::RestoreLoss;
 pub use settings::{S3Settings, Secret, Settings};
 pub use slots::SlotOwner;
 pub use store::Archive;

@@ -54,8 +54,12 @@ impl Archive {
 
     /// Whether [`Marker::Parked`] has every archived call that needs an operator.
     pub fn has_all_parked_markers(&self) -> Result<bool, Error> {
-        let result = self.get_modified_unix_ms(&PARKED_COMPLETE_PATH.into());
-        Ok(allow_missing(result)?.is_some())
+        Ok(self.get_marker_confirmation_unix_ms()?.is_some())
+    }
+
+    /// Returns the time of [`Self::confirm_parked_markers`], while that holds.
+    pub fn get_marker_confirmation_unix_ms(&self) -> Result<Option<u64>, Error> {
+        allow_missing(self.get_modified_unix_ms(&PARKED_COMPLETE_PATH.into()))
     }
 
     /// Makes [`Self::has_all_parked_markers`] false.

@@ -85,6 +85,20 @@ impl Archive {
         Ok(partitions.into_iter().map(to_period).collect())
     }
 
+    /// Returns the highest id in `collection`.
+    pub(crate) fn find_last_id(&self, collection: &str) -> Result<Option<ObjectId>, Error> {
+        for period in self
+            .list_partitions(collection, &(0..=u64::MAX))?
+            .into_iter()
+            .rev()
+        {
+            if let Some(id) = self.list_ids(collection, period)?.pop() {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the ids in `collection` that were created within `unix_ms`, in ascending order.
     pub(crate) fn list_ids(
         &self,

@@ -25,6 +25,8 @@ pub(crate) const PACKS: &str = "packs";
 pub struct PackPart {
     /// The call.
     pub call_id: CallId,
+    /// Lets an erasure by caller find the audio of a call whose manifest a restore has lost.
+    pub caller_number: Option<String>,
     /// Index in the call of the first frame.
     pub first_frame: u32,
     /// The number of frames in `blocks`.
@@ -40,6 +42,7 @@ impl PackPart {
         encode_frames(frames, &[], &mut block);
         Self {
             call_id,
+            caller_number: None,
             first_frame,
             frame_count: frames.len() as u32,
             blocks: vec![block.into()],
@@ -144,6 +147,8 @@ pub(crate) struct IndexEntry {
     pub call_id: CallId,
     #[prost(message, required, tag = 2)]
     pub part: AudioPart,
+    #[prost(string, optional, tag = 3)]
+    pub caller_number: Option<String>,
 }
 
 impl Archive {
@@ -292,7 +297,9 @@ impl Archive {
         append_bytes(HEADER_BYTES, &mut buffer)?;
         let (mut offset, _) = parse_header(&path, &buffer)?;
         append_bytes(offset - HEADER_BYTES, &mut buffer)?;
-        for IndexEntry { call_id, part } in decode_envelope::<PackIndex>(&path, &buffer)?.entries {
+        for IndexEntry { call_id, part, .. } in
+            decode_envelope::<PackIndex>(&path, &buffer)?.entries
+        {
             // Erased parts leave gaps.
             append_bytes(part.byte_range().start.saturating_sub(offset), &mut buffer)?;
             offset = part.byte_range().end;
@@ -317,16 +324,27 @@ impl Archive {
 
     /// Reads only a pack's index: each part and the call that it belongs to.
     pub fn list_pack_parts(&self, pack_id: ObjectId) -> Result<Vec<(CallId, AudioPart)>, Error> {
+        let entries = self.read_pack_index(pack_id)?.entries.into_iter();
+        Ok(entries.map(|entry| (entry.call_id, entry.part)).collect())
+    }
+
+    /// Returns the call of each part of a pack, with its [`PackPart::caller_number`].
+    pub fn list_pack_callers(
+        &self,
+        pack_id: ObjectId,
+    ) -> Result<Vec<(CallId, Option<String>)>, Error> {
+        let entries = self.read_pack_index(pack_id)?.entries.into_iter();
+        Ok(entries
+            .map(|entry| (entry.call_id, entry.caller_number))
+            .collect())
+    }
+
+    fn read_pack_index(&self, pack_id: ObjectId) -> Result<PackIndex, Error> {
         let path = pack_id.to_path(PACKS);
-        let index: PackIndex = retry_corrupt(|| {
+        retry_corrupt(|| {
             let (length, _) = parse_header(&path, &self.get_range(&path, 0..HEADER_BYTES)?)?;
             decode_envelope(&path, &self.get_range(&path, 0..length)?)
-        })?;
-        Ok(index
-            .entries
-            .iter()
-            .map(|entry| (entry.call_id, entry.part))
-            .collect())
+        })
     }
 }
 
@@ -351,6 +369,7 @@ fn decode_part(
 fn build_entry(pack_id: ObjectId, part: &PackPart) -> IndexEntry {
     IndexEntry {
         call_id: part.call_id,
+        caller_number: part.caller_number.clone(),
         part: AudioPart {
             pack_id,
             first_frame: part.first_frame,

@@ -13,6 +13,7 @@ pub(crate) const SLOTS: &str = "slots";
 pub(crate) const ACTIVE_SLOTS: &str = "active";
 /// A running replica activates its slot several times within this period.
 const ACTIVE_TIMEOUT_MS: u64 = 60_000;
+const RENEWAL_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(250);
 
 /// The machine that runs a log replica. It replaces the owners with lower generations.
 #[derive(Clone, PartialEq, Eq, Hash, prost::Message)]
@@ -20,9 +21,16 @@ pub struct SlotOwner {
     /// 1 for a slot's first machine; 0 if it has none.
     #[prost(uint32, tag = 1)]
     pub generation: u32,
-    /// Empty if the stored entry is damaged.
+    /// `ADDRESS on HOST_NAME`. Empty if the stored entry is damaged.
     #[prost(string, tag = 2)]
     pub machine: String,
+}
+
+impl SlotOwner {
+    /// Returns the address of the machine's replica.
+    pub fn get_address(&self) -> Option<&str> {
+        self.machine.split_once(' ').map(|(address, _)| address)
+    }
 }
 
 impl Archive {
@@ -62,6 +70,25 @@ impl Archive {
         let renewed_ms = allow_missing(self.get_modified_unix_ms(&build_active_path(group, slot)))?;
         let now_ms = self.generate_id().unix_ms();
         Ok(renewed_ms.is_some_and(|renewed_ms| now_ms < renewed_ms + ACTIVE_TIMEOUT_MS))
+    }
+
+    /// If `machine` seems to have a running successor, waits until that renews its entry or the entry expires.
+    pub fn wait_for_successor_renewal(
+        &self,
+        group: u16,
+        slot: u8,
+        machine: &str,
+    ) -> Result<(), Error> {
+        let owner = self.read_slot_owner(group, slot)?;
+        let read_renewal_ms =
+            || allow_missing(self.get_modified_unix_ms(&build_active_path(group, slot)));
+        let first_ms = read_renewal_ms()?;
+        while self.has_running_successor(group, slot, machine, &owner)?
+            && read_renewal_ms()? == first_ms
+        {
+            std::thread::sleep(RENEWAL_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     /// Stores `owner` unless its generation is taken.

@@ -50,6 +50,24 @@ impl CallSummary {
         summary
     }
 
+    /// Returns the caller's number from a call's `records`, or else from its `encoded_summary`.
+    pub fn find_caller_number(
+        records: &[crate::LoggedRecord],
+        encoded_summary: &[u8],
+    ) -> Option<String> {
+        let logged_number =
+            records.iter().find_map(
+                |record| match Record::decode(&record.body[..]).ok()?.kind? {
+                    Kind::CallOpened(opened) => Some(opened.caller_number),
+                    _ => None,
+                },
+            );
+        logged_number.or_else(|| {
+            let number = Self::decode(encoded_summary).ok()?.caller_number;
+            (!number.is_empty()).then_some(number)
+        })
+    }
+
     fn set_label(&mut self, key: String, new_value: String) {
         let previous = self.labels.insert(key.clone(), new_value.clone());
         let replaced = (previous.filter(|value| *value != new_value))

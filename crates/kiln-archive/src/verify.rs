@@ -14,6 +14,7 @@ use crate::identity::ID_PATH;
 use crate::large_object::STAGING_PATH;
 use crate::manifest::{CALLS, build_manifest_path};
 use crate::pack::PACKS;
+use crate::sequence::{ENTRY_COPIES, SEQUENCES};
 use crate::slots::SLOTS;
 use crate::{Archive, ERASURE_STREAM, Error, ObjectId};
 
@@ -82,7 +83,7 @@ impl Archive {
     }
 
     /// Returns the calls from `since_unix_ms` on that `stream` names.
-    fn verify_stream(
+    pub(crate) fn verify_stream(
         &self,
         stream: &str,
         since_unix_ms: u64,
@@ -168,7 +169,8 @@ impl Archive {
     /// Checks the envelope of each object under `collection`, and that numbered ones are consecutive.
     fn verify_envelopes(&self, collection: Path, report: &mut Verification) -> Result<(), Error> {
         let has_documents = collection.as_ref() == DOCUMENTS;
-        let is_consecutive = !has_documents && collection.as_ref() != SLOTS;
+        let has_copies = collection.as_ref() == ENTRY_COPIES;
+        let is_consecutive = !has_documents && !has_copies && collection.as_ref() != SLOTS;
         let mut prefixes = vec![collection];
         while !prefixes.is_empty() {
             let batch = prefixes.split_off(prefixes.len().saturating_sub(BATCH_SIZE));
@@ -206,7 +208,23 @@ impl Archive {
                 report.object_count += 1;
                 report.check(path, result)?;
             }
+            if has_copies {
+                self.verify_originals(&paths, report)?;
+            }
         }
         Ok(())
+    }
+
+    /// Checks that each of `copy_paths` has its entry in [`SEQUENCES`].
+    fn verify_originals(
+        &self,
+        copy_paths: &[Path],
+        report: &mut Verification,
+    ) -> Result<(), Error> {
+        let results = self.map_concurrently(copy_paths, |copy_path| {
+            let path = Path::from(copy_path.as_ref().replacen(ENTRY_COPIES, SEQUENCES, 1));
+            (self.get_modified_unix_ms(&path), path)
+        });
+        (results.into_iter()).try_for_each(|(result, path)| report.check(path, result).map(drop))
     }
 }

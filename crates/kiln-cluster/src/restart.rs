@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiln_protocol::node::{Role, Stage};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 
 use crate::config::StartupSettings;
 use crate::supervisor_lock::{get_pid_path, read_pid};
@@ -18,6 +18,9 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(600);
 const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Workers restart in this many batches, so that a pool keeps most of its slots.
 const WORKER_BATCH_COUNT: usize = 10;
+/// The texts of `rustls` for a certificate that is refused, and for one that has expired.
+const INVALID_CERTIFICATE: &str = "invalid peer certificate";
+const EXPIRED_CERTIFICATE: &str = "certificate expired";
 
 impl Cluster {
     /// Lists the nodes of `host`, or all nodes.
@@ -101,6 +104,22 @@ impl Cluster {
         Ok(())
     }
 
+    /// Fails if a restart would cut `nodes` off from their peers, whose certificate is still valid.
+    pub fn check_authority(&self, nodes: &[&NodeSpec]) -> Result<()> {
+        let status = self.fetch_status()?;
+        for node in nodes {
+            ensure!(
+                !has_failure(&status, node, INVALID_CERTIFICATE)
+                    || has_failure(&status, node, EXPIRED_CERTIFICATE)
+                    // Other hosts have the new authority, which this one has missed.
+                    || !status.members.is_empty(),
+                "`ca.pem` does not accept the certificate that {} runs with; keep its authority in that file until every host has the new certificate",
+                node.name
+            );
+        }
+        Ok(())
+    }
+
     /// Waits until `nodes` have started. A new log replica only has to answer, because it is not
     /// ready before the other hosts have started its peers.
     pub fn wait_until_started(&self, nodes: &[&NodeSpec], timeout: Duration) -> Result<()> {
@@ -122,6 +141,7 @@ impl Cluster {
         report: impl FnMut(&[&NodeSpec]),
     ) -> Result<()> {
         self.check_moved_nodes(host)?;
+        self.check_authority(&self.list_host_nodes(host))?;
         self.restart_listed_nodes(host, &self.list_host_nodes(host), report)
     }
 
@@ -142,7 +162,15 @@ impl Cluster {
             );
             Ok(())
         };
-        for batch in plan_batches(nodes) {
+        let mut nodes = nodes.to_vec();
+        let expired_nodes = self.extract_expired_nodes(&mut nodes)?;
+        if !expired_nodes.is_empty() {
+            plan_batches(&expired_nodes)
+                .iter()
+                .for_each(|batch| report(batch));
+            self.restart_expired_nodes(&expired_nodes, check_supervisor)?;
+        }
+        for batch in plan_batches(&nodes) {
             let is_ready = |status: &ClusterStatus, peer: &NodeSpec| {
                 batch
                     .iter()
@@ -154,6 +182,58 @@ impl Cluster {
             self.restart_batch(&batch, check_supervisor)?;
         }
         Ok(())
+    }
+
+    /// Moves the nodes that an expired certificate cuts off from `nodes` to the result.
+    fn extract_expired_nodes<'a>(
+        &self,
+        nodes: &mut Vec<&'a NodeSpec>,
+    ) -> Result<Vec<&'a NodeSpec>> {
+        let status = self.fetch_status()?;
+        let is_expired = |node: &NodeSpec| has_failure(&status, node, EXPIRED_CERTIFICATE);
+        let controllers = Vec::from_iter(
+            self.nodes
+                .iter()
+                .filter(|node| node.kind == NodeKind::Controller),
+        );
+        let are_workers_cut_off = controllers.iter().any(|node| is_expired(node))
+            && !controllers
+                .iter()
+                .any(|node| status.members.contains_key(&node.name));
+        Ok(Vec::from_iter(nodes.extract_if(.., |node| {
+            is_expired(node) || (are_workers_cut_off && node.kind.role() == Role::Worker)
+        })))
+    }
+
+    /// No peer can take the calls of `nodes`, so they restart together. They cannot become ready
+    /// while other hosts have the expired certificate.
+    fn restart_expired_nodes(
+        &self,
+        nodes: &[&NodeSpec],
+        check_supervisor: impl Fn() -> Result<()>,
+    ) -> Result<()> {
+        check_supervisor()?;
+        let old_pids = self.terminate_nodes(nodes)?;
+        self.wait_for_nodes(STEP_TIMEOUT, check_supervisor, |status, node| {
+            !nodes.contains(&node)
+                || (self
+                    .find_pid(node)
+                    .is_some_and(|pid| !old_pids.contains(&pid))
+                    && (!node.kind.is_member() || status.members.contains_key(&node.name)))
+        })
+    }
+
+    fn find_pid(&self, node: &NodeSpec) -> Option<Pid> {
+        read_pid(&get_pid_path(&self.config, &node.name))
+    }
+
+    /// Returns the ids of the processes that now drain.
+    fn terminate_nodes(&self, nodes: &[&NodeSpec]) -> Result<Vec<Pid>> {
+        let pids = Vec::from_iter(nodes.iter().filter_map(|node| self.find_pid(node)));
+        for &pid in &pids {
+            rustix::process::kill_process(pid, Signal::TERM)?;
+        }
+        Ok(pids)
     }
 
     /// Returns whether `node` cannot stop because `peer` is not ready.
@@ -179,20 +259,22 @@ impl Cluster {
         batch: &[&NodeSpec],
         check_supervisor: impl Fn() -> Result<()>,
     ) -> Result<()> {
-        let find_pid = |node: &NodeSpec| read_pid(&get_pid_path(&self.config, &node.name));
         let old_status = self.fetch_status()?;
-        let old_pids: Vec<_> = batch.iter().filter_map(|node| find_pid(node)).collect();
-        for pid in &old_pids {
-            rustix::process::kill_process(*pid, Signal::TERM)?;
-        }
+        let old_pids = self.terminate_nodes(batch)?;
         self.wait_for_nodes(STEP_TIMEOUT, check_supervisor, |status, node| {
             let is_new = |process_id| {
                 (process_id == 0 || old_status.get_ready_process_id(node) != Some(process_id))
-                    && find_pid(node).is_some_and(|pid| !old_pids.contains(&pid))
+                    && self
+                        .find_pid(node)
+                        .is_some_and(|pid| !old_pids.contains(&pid))
             };
             !batch.contains(&node) || status.get_ready_process_id(node).is_some_and(is_new)
         })
     }
+}
+
+fn has_failure(status: &ClusterStatus, node: &NodeSpec, text: &str) -> bool {
+    (status.failures.get(&node.name)).is_some_and(|reason| reason.contains(text))
 }
 
 /// Log replicas come last, so that a missing peer of theirs blocks nothing else.

@@ -16,7 +16,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::placement::{pin_child, set_child_address_layout};
 use crate::supervisor_lock::{acquire_lock, get_pid_path};
 use crate::usage::read_cpu_seconds;
-use crate::{ClusterConfig, NodeKind, NodeSpec};
+use crate::{ClusterConfig, NodeKind, NodeSpec, Port};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -95,20 +95,50 @@ impl Supervisor {
     /// Starts `node` unless it is running.
     pub(crate) fn add_node(&self, node: NodeSpec, launch_options: LaunchOptions) {
         let name = node.name.clone();
-        let process = Process {
-            node,
-            child: None,
-            past_cpu_seconds: 0.0,
-            launch_options,
-            start_at: None,
-            removal_file: None,
-        };
+        let process = Process::new(node, launch_options);
+        let _ = std::fs::remove_file(get_removal_path(&self.lock_state().config, &name));
         self.lock_state()
             .processes
             .entry(name.clone())
             .or_insert(process)
             .removal_file = None;
         self.start_nodes(&[name]);
+    }
+
+    /// Starts the removed log replicas of `host` that an earlier supervisor left undrained.
+    pub fn resume_removed_replicas(&self, host: Option<&str>) -> Result<()> {
+        let mut state = self.lock_state();
+        let config = state.config.clone();
+        for entry in std::fs::read_dir(config.get_data_path("run"))? {
+            let path = entry?.path();
+            if path.extension().is_none_or(|extension| extension != "toml") {
+                continue;
+            }
+            let is_replaced = |removed: &NodeSpec| {
+                config.iter_nodes().any(|node| {
+                    node.kind == removed.kind
+                        || (matches!(node.kind, NodeKind::Log { .. })
+                            && node.get_address(Port::Main) == removed.get_address(Port::Main))
+                })
+            };
+            // Without a readable file the group is reported as missing.
+            let node = ClusterConfig::load_unchecked(&path)
+                .ok()
+                .and_then(|previous| {
+                    previous
+                        .iter_nodes()
+                        .find(|node| get_removal_path(&config, &node.name) == path)
+                });
+            if let Some(node) = node
+                && host.is_none_or(|host| node.host == host)
+                && !is_replaced(&node)
+            {
+                let mut process = Process::new(node, LaunchOptions::default());
+                (process.start_at, process.removal_file) = (Some(Instant::now()), Some(path));
+                state.processes.insert(process.node.name.clone(), process);
+            }
+        }
+        Ok(())
     }
 
     /// Fails if any process has failed to start or has exited without being asked to.
@@ -202,7 +232,7 @@ impl Supervisor {
                 && process.start_at.is_some()
                 && process.removal_file.is_none()
             {
-                let path = config.get_data_path(&format!("run/{}.toml", process.node.name));
+                let path = get_removal_path(config, &process.node.name);
                 match previous_file.save(&path) {
                     Ok(()) => process.removal_file = Some(path),
                     Err(error) => tracing::error!("{error:#}"),
@@ -276,7 +306,22 @@ impl State {
     }
 }
 
+fn get_removal_path(config: &ClusterConfig, name: &str) -> PathBuf {
+    config.get_data_path(&format!("run/{name}.toml"))
+}
+
 impl Process {
+    fn new(node: NodeSpec, launch_options: LaunchOptions) -> Self {
+        Self {
+            node,
+            child: None,
+            past_cpu_seconds: 0.0,
+            launch_options,
+            start_at: None,
+            removal_file: None,
+        }
+    }
+
     fn get_output_path(&self, config: &ClusterConfig) -> PathBuf {
         config.get_data_path(&format!("output/{}.log", self.node.name))
     }
@@ -296,7 +341,9 @@ impl Process {
         self.child = None;
         if self.removal_file.is_some() {
             self.start_at = None;
-            self.removal_file.take_if(|_| status.success());
+            if let Some(path) = self.removal_file.take_if(|_| status.success()) {
+                let _ = std::fs::remove_file(path);
+            }
             if self.removal_file.is_some() {
                 bail!("ended with {status} before it had drained");
             }

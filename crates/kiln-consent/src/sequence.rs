@@ -30,6 +30,9 @@ pub enum Obstacle {
     /// A later request had other arguments.
     #[error("the caller has since been offered other terms")]
     TermsChanged,
+    /// The request was stored once. Storing it again would put it after the refusals that followed it.
+    #[error("a restore of the archive has lost its request")]
+    RequestLost,
 }
 
 /// What a writer does with an entry that no rule forbids.
@@ -103,12 +106,25 @@ pub fn are_refusals_older(entries: &[Entry], request: &Entry, elapsed: Option<Du
         })
 }
 
+/// Returns how many of `entries` precede the caller's answer or the operator's decision. Once a
+/// restore has lost the request that `known_length` counts up to, later entries take those indexes.
+pub fn get_known_length(entries: &[Entry], append: &Append) -> u32 {
+    let is_request_lost = append.entry.kind() == EntryKind::Release
+        && append.known_length != u32::MAX
+        && find_index(entries, EntryKind::Request, &append.entry).is_none();
+    if is_request_lost {
+        0
+    } else {
+        append.known_length
+    }
+}
+
 /// Decides whether `append` may follow `entries`.
 pub fn check_append(entries: &[Entry], append: &Append) -> Result<Admission, Obstacle> {
     let entry = &append.entry;
     let has_own = |kind| find_index(entries, kind, entry).is_some();
     let unseen = entries
-        .get(append.known_length as usize..)
+        .get(get_known_length(entries, append) as usize..)
         .unwrap_or_default();
     let stored_index = match entry.kind() {
         EntryKind::Resend | EntryKind::Conflict => {
@@ -122,6 +138,7 @@ pub fn check_append(entries: &[Entry], append: &Append) -> Result<Admission, Obs
         }
         (EntryKind::Release, _) if is_retracted(entries, entry) => Some(Obstacle::Dismissed),
         (_, Some(index)) => return Ok(Admission::Stored(index)),
+        (EntryKind::Request, None) if append.known_length > 0 => Some(Obstacle::RequestLost),
         (EntryKind::Release, None) => find_release_obstacle(entries, unseen, entry),
         (EntryKind::Resend, None) => find_effective_release(entries)
             .filter(|release| !is_same_action(release, entry))

@@ -314,6 +314,12 @@ impl Driver {
         // A removed replica never returns, so it must outlive its calls.
         let will_return = !self.node.is_removed();
         let has_calls = self.replica.call_count() > 0;
+        // Only a replica that has recovered and joined the archive can record that it has no calls.
+        let can_leave = self.replica.is_ready() && self.membership.has_joined();
+        if !will_return && !can_leave && now < drain.requested_at + drain.timeout {
+            self.replica.start_drain();
+            return false;
+        }
         let peers = self.replica.peers_mut();
         let has_waited = peers.are_healthy(now)
             || peers.has_lost_one_for(drain.timeout, now)
@@ -338,7 +344,7 @@ impl Driver {
             self.replica.handle_timeout(read_clock())?;
         }
         self.node.flush();
-        if self.replica.call_count() == 0 && self.replica.is_ready() {
+        if self.replica.call_count() == 0 && self.replica.is_complete() {
             self.membership.leave(self.node.is_removed());
         }
         Ok(())

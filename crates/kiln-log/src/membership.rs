@@ -71,6 +71,14 @@ impl Identity {
             return Err(self.build_retired_error(successor));
         }
         let Some(archive_id) = self.archive_id else {
+            // `claim_slot` must not take a successor that has just stopped for a running one. It also
+            // reports a failure of the archive.
+            let ReplicaId { group, slot } = self.id;
+            let (probe, (sender, receiver)) = (archive.clone(), channel());
+            thread::spawn(move || sender.send(probe.read_slot_owner(group, slot)));
+            if let Ok(Ok(_)) = receiver.recv_timeout(ARCHIVE_TIMEOUT) {
+                let _ = archive.wait_for_successor_renewal(group, slot, &self.machine);
+            }
             return Ok(());
         };
         let (id, (sender, receiver)) = (self.id, channel());

@@ -15,7 +15,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use crate::aligned_buffer::AlignedBuffer;
 use crate::{Location, Position, compute_crc32c};
 
-pub(crate) const FORMAT_VERSION: u32 = 2;
+/// Rises with each release whose records an earlier one would misread, which then refuses to start.
+pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const MIN_FORMAT_VERSION: u32 = 2;
 pub(crate) const BATCH_HEADER_BYTES: usize = size_of::<BatchHeader>();
 pub(crate) const BLOB_HEADER_BYTES: usize = size_of::<BlobHeader>();
 const MAGIC: [u8; 4] = *b"KILN";

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::format::{BatchHeader, FORMAT_VERSION};
+use crate::format::{BatchHeader, FORMAT_VERSION, MIN_FORMAT_VERSION};
 use crate::segments::{Device, Segments};
 use crate::sync_mark::{ScannedContent, SegmentEnd};
 use crate::{Location, OpenError, Position};
@@ -56,7 +56,7 @@ pub(crate) fn scan_device(
             let Some(header) = BatchHeader::parse(salt, start.offset, bytes) else {
                 continue;
             };
-            if header.version != FORMAT_VERSION {
+            if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&header.version.get()) {
                 return Err(OpenError::UnsupportedVersion {
                     segment,
                     version: header.version.get(),

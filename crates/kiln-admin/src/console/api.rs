@@ -254,6 +254,7 @@ async fn resolve_action(
         let action = console
             .admin
             .resolve_action(&id, &resolution, &*console.tools)?;
+        console.record_read(&session, action.call_id)?;
         encode_action(console, &session, &action).map(Json)
     })
     .await

@@ -106,6 +106,10 @@ impl Console {
         self.spawn_job("safeguards", INDEX_INTERVAL, move |console| {
             console.admin.reapply_erasures(&mut checked_ids.lock())
         })?;
+        let synchronized_day = Mutex::default();
+        self.spawn_job("access_log", INDEX_INTERVAL, move |console| {
+            (console.admin.restore_guard).synchronize_accesses(&mut synchronized_day.lock())
+        })?;
         self.spawn_job("erasure", RETENTION_INTERVAL, |console| {
             console.admin.finish_erasures(kiln_net::read_unix_ms())
         })?;
@@ -177,10 +181,12 @@ impl Console {
             loop {
                 if let Err(error) = job(&console) {
                     tracing::warn!(job = name, %error, "console job failed and will be retried");
-let previous_error = console.job_errors.lock().insert(name, error.to_string());
-delay = interval.min(previous_error.map_or(FIRST_RETRY_DELAY, |_| 2 * delay));
-} else { console.job_errors.lock().remove(name);
-delay = interval; }
+                    let previous_error = console.job_errors.lock().insert(name, error.to_string());
+                    delay = interval.min(previous_error.map_or(FIRST_RETRY_DELAY, |_| 2 * delay));
+                } else {
+                    console.job_errors.lock().remove(name);
+                    delay = interval;
+                }
                 thread::sleep(delay);
             }
         })?;

@@ -1,5 +1,8 @@
 //! The calls that the webhook has not accepted yet.
 
+use std::collections::BTreeMap;
+
+use kiln_archive::{ERASURE_STREAM, RETENTION_STREAM};
 use kiln_protocol::CallId;
 use rusqlite::{OptionalExtension, params};
 
@@ -12,8 +15,73 @@ const DELIVERY_CURSOR: &str = "deliveries";
 const FIRST_RETRY_DELAY_MS: i64 = 1000;
 /// The delay doubles this many times, to about 4 minutes.
 const MAX_BACKOFF_EXPONENT: i64 = 8;
+const LISTS_PER_TRANSACTION: usize = 256;
+
+/// A number of change lists for each stream.
+pub(crate) type StreamPositions = BTreeMap<String, u64>;
 
 impl SearchIndex {
+    /// Returns how far the index has read the streams of new calls.
+    pub fn get_stream_positions(&self) -> Result<StreamPositions, Error> {
+        let mut positions = self.read_positions("streams")?;
+        positions.retain(|stream, _| ![ERASURE_STREAM, RETENTION_STREAM].contains(&&**stream));
+        Ok(positions)
+    }
+
+    /// Returns how far [`Self::enqueue_late_deliveries`] has read the streams.
+    pub fn get_delivery_positions(&self) -> Result<StreamPositions, Error> {
+        self.read_positions("delivery_positions")
+    }
+
+    fn read_positions(&self, table: &str) -> Result<StreamPositions, Error> {
+        Ok((self.connection.lock())
+            .prepare(&format!("SELECT name, length FROM {table}"))?
+            .query_map([], |row| Ok((row.get(0)?, row.get::<_, i64>(1)? as u64)))?
+            .collect::<Result<_, _>>()?)
+    }
+
+    /// Queues the calls below `end_id` that are announced between the positions `start` and `end`,
+    /// except in the lists that an earlier call has read.
+    pub fn enqueue_late_deliveries(
+        &self,
+        mut start: StreamPositions,
+        end: &StreamPositions,
+        end_id: CallId,
+    ) -> Result<(), Error> {
+        start.extend(self.get_delivery_positions()?);
+        for (stream, &length) in end {
+            let mut position = start.get(stream).copied().unwrap_or(0);
+            // After a restore, `position` can exceed `length`.
+            while position != length {
+                let indexes = Vec::from_iter((position..length).take(LISTS_PER_TRANSACTION));
+                position = indexes.last().map_or(length, |index| index + 1);
+                let read_list = |&index: &u64| self.archive.read_change_list(stream, index);
+                let mut call_ids = Vec::new();
+                for result in self.archive.map_concurrently(&indexes, read_list) {
+                    let list = Error::collect_damage(result.map_err(Error::from), &mut Vec::new())?;
+                    call_ids.extend(list.into_iter().flat_map(|list| list.call_ids));
+                }
+                self.run_transaction(|connection| {
+                    for &call_id in call_ids.iter().filter(|&&call_id| call_id < end_id) {
+                        let sql = "INSERT OR IGNORE INTO deliveries VALUES (?, 0, 0)";
+                        connection.execute(sql, [encode_id(call_id)])?;
+                    }
+                    let sql = "REPLACE INTO delivery_positions VALUES (?, ?)";
+                    connection
+                        .execute(sql, params![stream, position as i64])
+                        .map(drop)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a call below `end_id` is queued.
+    pub fn has_delivery_before(&self, end_id: CallId) -> Result<bool, Error> {
+        let sql = "SELECT EXISTS (SELECT * FROM deliveries WHERE id < ?)";
+        Ok((self.connection.lock()).query_row(sql, [encode_id(end_id)], |row| row.get(0))?)
+    }
+
     /// Queues the newly indexed calls whose id is at least `min_id`.
     pub fn enqueue_deliveries(&self, min_id: CallId) -> Result<(), Error> {
         self.run_transaction(|connection| {

@@ -16,6 +16,7 @@ use kiln_protocol::{CallId, Message};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, params};
 
+pub(crate) use self::deliveries::StreamPositions;
 pub(crate) use self::terms::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
 use crate::masking::mask_summary;
 use crate::private_files::{create_private_directory, inherit_owner};
@@ -38,6 +39,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS deliveries (
         id BLOB PRIMARY KEY, failure_count INTEGER, due_unix_ms INTEGER) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS due_deliveries ON deliveries (due_unix_ms);
+    CREATE TABLE IF NOT EXISTS delivery_positions (name TEXT PRIMARY KEY, length INTEGER);
     CREATE TABLE IF NOT EXISTS cursors (name TEXT PRIMARY KEY, value INTEGER);
 ";
 /// The largest time that a call id can hold.

@@ -9,11 +9,13 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::{Entry, SearchIndex, encode_id, read_id, store_entry};
 use crate::Error;
+use crate::restore_guard::{read_lost_calls, read_restore_stamp};
 
 /// 1 once the streams have cursors. A stream that appears later is read from its start.
 const IS_FOLLOWING: &str = "is_following";
 /// Rises whenever the index forgets its coverage.
 pub(super) const GENERATION: &str = "generation";
+const RESTORE_STAMP: &str = "restore_stamp";
 /// With more unread lists, listing only what a search needs is faster.
 const MAX_UNREAD_LISTS: u64 = 5000;
 /// A new index starts this far before the end of each stream, and so has the latest calls at once.
@@ -41,6 +43,14 @@ impl SearchIndex {
         // Excludes other threads and processes.
         let lock = File::open(&self.directory)?;
         lock.lock()?;
+        // A backup can hold manifests that no change list names.
+        let stamp = read_restore_stamp(&self.archive)?;
+        if self.get_cursor(RESTORE_STAMP)? != stamp {
+            self.run_transaction(|connection| {
+                apply_changes(connection, &Changes::UnknownAdditions)
+            })?;
+            self.set_cursor(RESTORE_STAMP, stamp)?;
+        }
         self.read_streams()?;
         let call_ids: Vec<CallId> = (self.connection.lock())
             .prepare("SELECT id FROM pending_calls")?
@@ -54,7 +64,7 @@ impl SearchIndex {
         self.run_transaction(|connection| apply_changes(connection, &Changes::UnknownRemovals))
     }
 
-    /// Indexes calls whose manifests must exist. One that has a problem stays pending.
+    /// Indexes calls whose manifests must exist, unless a restore has lost them. One that has a problem stays pending.
     pub(super) fn index_calls(&self, call_ids: &[CallId]) -> Result<(), Error> {
         for call_ids in call_ids.chunks(CALLS_PER_TRANSACTION) {
             let results = self.archive.map_concurrently(call_ids, |&call_id| {
@@ -73,6 +83,15 @@ impl SearchIndex {
                 }
             });
             let results = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let is_missing = |error: &_| matches!(error, kiln_archive::Error::NotFound(_));
+            let lost_ids = match results
+                .iter()
+                .flat_map(|(problem, _)| problem)
+                .any(is_missing)
+            {
+                true => read_lost_calls(&self.archive)?,
+                false => Default::default(),
+            };
             self.run_transaction(|connection| {
                 let mut delete = connection.prepare("DELETE FROM pending_calls WHERE id = ?")?;
                 let mut insert = connection.prepare("REPLACE INTO pending_calls VALUES (?, ?)")?;
@@ -80,7 +99,9 @@ impl SearchIndex {
                     entry
                         .iter()
                         .try_for_each(|entry| store_entry(connection, entry))?;
-                    match problem {
+                    match problem
+                        .filter(|error| !(is_missing(error) && lost_ids.contains(&call_id)))
+                    {
                         Some(error) => {
                             insert.execute(params![encode_id(call_id), error.to_string()])?
                         }
@@ -191,7 +212,8 @@ fn apply_changes(connection: &Connection, changes: &Changes) -> rusqlite::Result
         }
         // The calls that still exist are queued for delivery again when they are indexed.
         Changes::UnknownRemovals => connection.execute_batch(
-            "DELETE FROM calls; DELETE FROM terms; DELETE FROM pending_calls; DELETE FROM deliveries",
+            "DELETE FROM calls; DELETE FROM terms; DELETE FROM pending_calls; DELETE FROM deliveries;
+             DELETE FROM delivery_positions",
         )?,
         Changes::UnknownAdditions => {}
     }

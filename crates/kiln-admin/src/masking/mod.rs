@@ -89,6 +89,14 @@ impl Mask {
             );
         }
         let mut spoken_numbers = speech::list_caller_numbers(records);
+        // An agent can take the start of a card's number for a policy's.
+        for number in spoken_numbers.iter().map(|spoken| &spoken.number) {
+            if number.is_named_secret
+                || (number.topic == Topic::Payment && is_card_number(&number.digits))
+            {
+                (mask.public_numbers).retain(|public| !number.digits.contains(public));
+            }
+        }
         let harmless = spoken_numbers.iter().map(|spoken| &spoken.number);
         let harmless = harmless.filter(|number| !mask.may_be_secret(number));
         let harmless = Vec::from_iter(harmless.map(|number| number.digits.clone()));
@@ -173,6 +181,8 @@ impl Mask {
         let remove_number = |digits: String, public: &String| digits.replace(public, "");
         let digits = (self.public_numbers.iter()).fold(number.digits.clone(), remove_number);
         let min_length = match number.topic {
+            // The other digits may have been recognized as words.
+            _ if number.is_named_secret => MIN_PAYMENT_DIGITS - 1,
             Topic::Payment => MIN_PAYMENT_DIGITS,
             _ if self.explained_numbers.contains(&digits) => return false,
             Topic::PossiblePayment => MIN_PAYMENT_DIGITS,

@@ -10,6 +10,8 @@ use kiln_agent::spoken::find_digit_runs;
 const PAYMENT_KEYWORDS: &str = "card visa mastercard maestro amex debit credit cc ccn pan cvv cvc cv csc \
     security expiry expire expiration exp pin passcode password sort sortcode account acct acc bank \
     banking society routing iban bban bic swift aba bsb checking saving payee beneficiary paypal";
+/// These name a secret by themselves. Other payment keywords do before "number" or "code".
+const SECRET_NAMES: &str = "cvv cvc csc pin passcode sortcode iban";
 /// Also found inside a longer word of a key, such as `accountno`.
 const PAYMENT_KEY_STEMS: &str = "card account acct bank iban sortcode routing cvv cvc";
 const PUBLIC_KEYWORDS: &str = "policy claim reference ref phone telephone mobile cell landline caller \
@@ -65,6 +67,8 @@ pub(super) struct Number {
     pub words: Range<usize>,
     pub digits: String,
     pub topic: Topic,
+    /// A secret's name, such as "card number", directly introduces it.
+    pub is_named_secret: bool,
 }
 
 /// Also matches a plural.
@@ -215,6 +219,7 @@ pub(super) fn find_numbers(words: &[String]) -> Vec<Number> {
             words: run.range.clone(),
             digits: String::new(),
             topic: find_introduced_topic(&words[..run.range.start]),
+            is_named_secret: ends_with_secret_name(&words[..run.range.start]),
         });
         number.words.end = run.range.end;
         number.digits += &run.value;
@@ -238,6 +243,32 @@ fn find_introduced_topic(before: &[String]) -> Topic {
         Some(word) if is_listed(QUANTITY_KEYWORDS, word) => Topic::Quantity,
         _ => Topic::Unknown,
     }
+}
+
+/// Allows for linking words, and then for one word that may be a misrecognized digit.
+fn ends_with_secret_name(words: &[String]) -> bool {
+    let is_name = |words: &[String]| {
+        let end = words
+            .iter()
+            .rposition(|word| !is_linking_word(word) && word != "code");
+        end.is_some_and(|index| {
+            let has_noun = words
+                .get(index + 1)
+                .is_some_and(|word| is_listed("number code", word));
+            is_listed(
+                if has_noun {
+                    PAYMENT_KEYWORDS
+                } else {
+                    SECRET_NAMES
+                },
+                &words[index],
+            )
+        })
+    };
+    let words = &words[words.len().saturating_sub(KEYWORD_DISTANCE)..];
+    is_name(words)
+        || (words.split_last())
+            .is_some_and(|(last, rest)| !is_listed(PUBLIC_KEYWORDS, last) && is_name(rest))
 }
 
 /// Checks the length and the Luhn checksum.

@@ -183,8 +183,7 @@ fn speech_without_a_final_transcript_or_a_position_is_masked() {
 }
 
 #[test]
-#[should_panic(expected = "card digits in the policy label are readable")]
-fn known_issue_card_digits_that_verify_as_a_policy_are_masked() {
+fn card_digits_that_verify_as_a_policy_are_masked() {
     let text = "i only have my card here 4111111111";
     let mut step = kiln_protocol::record::StepCommitted::default();
     step.plan.labels = [("policy".into(), "4111111111".into())].into();
@@ -211,4 +210,59 @@ fn digits_that_are_recognized_as_other_words_are_masked() {
     assert!(
         mask_dialogue("pay it to my account for two windows").contains("to my account for two")
     );
+}
+
+#[test]
+fn number_in_the_policy_label_is_masked_only_if_the_caller_named_it_as_a_secret() {
+    for (text, is_masked) in [
+        ("my card number is 4821930775", true),
+        ("the bank account number um it's 4821930775", true),
+        ("my policy is 4821930775 and pay my account", false),
+        ("i lost my card it's 4821930775", false),
+    ] {
+        let mut step = kiln_protocol::record::StepCommitted::default();
+        step.plan.labels = [("policy".into(), "4821930775".into())].into();
+        let mut records = build_records(text);
+        records.push(Record {
+            kind: Some(Kind::StepCommitted(step)),
+            ..Default::default()
+        });
+        let mask = Mask::new(&records);
+        let value = json!({ "text": "I found 4821930775.", "labels": { "policy": "4821930775" } });
+        let readable_count = mask
+            .mask_value(&value)
+            .to_string()
+            .matches("4821930775")
+            .count();
+        assert_eq!(
+            (readable_count, mask.frames.len()),
+            if is_masked { (0, 1) } else { (2, 0) },
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn named_secret_with_a_misrecognized_digit_is_masked() {
+    for (dialogue, expected) in [
+        (
+            "the security code is seven tea seven",
+            "the security code is #",
+        ),
+        ("my cvv is kevin three nine", "my cvv is kevin #"),
+        (
+            "my account number is the old one",
+            "my account number is the old one",
+        ),
+        ("my account has 20 pounds", "my account has 20 pounds"),
+    ] {
+        assert_eq!(mask_dialogue(dialogue), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the utterance is audible")]
+fn known_issue_number_whose_digits_are_all_misrecognized_is_silenced() {
+    let mask = Mask::new(&build_records("the security code is kevin tea kevin"));
+    assert!(!mask.frames.is_empty(), "the utterance is audible");
 }

@@ -23,6 +23,7 @@ pub struct ConsentCall {
     pub id: CallId,
     pub duration_minutes: u32,
     pub action: Action,
+    pub close_reason: CloseReason,
     kinds: Vec<Kind>,
 }
 
@@ -83,6 +84,7 @@ impl ConsentCall {
         Self {
             id: CallId::new(kiln_net::read_unix_ms() - age_minutes * 60_000, 0, claim),
             duration_minutes: 0,
+            close_reason: CloseReason::CallerHungUp,
             action,
             kinds,
         }
@@ -111,6 +113,20 @@ impl ConsentCall {
     /// Removes every record but the call's opening.
     pub fn remove_dialogue(mut self) -> Self {
         self.kinds.truncate(1);
+        self
+    }
+
+    /// Plans the action without consent or a business key.
+    pub fn remove_consent(mut self) -> Self {
+        let mut step = StepCommitted {
+            turn: ID.turn,
+            ..Default::default()
+        };
+        step.plan.actions.push(Action {
+            business_key: None,
+            ..self.action.clone()
+        });
+        self.kinds.splice(1.., [Kind::StepCommitted(step)]);
         self
     }
 
@@ -181,7 +197,10 @@ impl ConsentCall {
                 .push(Kind::ActionReleased(ActionReleased { id: ID }));
         }
         self.kinds.extend([
-            Kind::LineClosed(LineClosed::default()),
+            Kind::LineClosed(LineClosed {
+                reason: self.close_reason.into(),
+                ..Default::default()
+            }),
             Kind::ActionFinished(ActionResult {
                 id: ID,
                 status: status.into(),

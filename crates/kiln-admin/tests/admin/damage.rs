@@ -122,21 +122,17 @@ fn damage_to_any_object_is_named_and_affects_only_its_calls() {
             fs::write(path, original).unwrap();
             continue;
         }
-        let is_audit_record = name.starts_with("documents/") || name.starts_with("sequences/");
         let is_last_list = name.starts_with("streams/") && {
             let index: u32 = name.rsplit('/').next().unwrap().parse().unwrap();
             !path.with_file_name((index + 1).to_string()).exists()
         };
-        let is_unreferenced = is_audit_record
+        let is_unreferenced = name.starts_with("documents/")
+            || name.starts_with("copies/")
             || is_last_list
             || name.starts_with("erasing/")
             || name == "parked/complete";
         let is_detectable = name != "kiln-archive" && !(fault == "delete" && is_unreferenced);
-        let mut problems = admin.verify_archive(None, true).unwrap().problems;
-        if is_audit_record && fault == "delete" {
-            // The action is unresolved again, and has no marker.
-            problems.remove(&format!("parked/{}", calls[0].id));
-        }
+        let problems = admin.verify_archive(None, true).unwrap().problems;
         assert!(
             problems.keys().eq(is_detectable.then_some(name)),
             "{case}: {problems:?}"
@@ -145,7 +141,6 @@ fn damage_to_any_object_is_named_and_affects_only_its_calls() {
         let is_in_object = |index: usize| {
             (name.starts_with("calls/") && name.ends_with(&calls[index].id.to_string()))
                 || pack_paths[index].as_deref() == Some(name)
-                || (is_audit_record && index == 0)
         };
         let listed_ids = search_ids(&admin, CallQuery::default());
         for index in (0..calls.len()).filter(|&index| !is_in_object(index)) {

@@ -236,3 +236,74 @@ fn upload_of_a_killed_replica_that_lands_after_an_erasure_is_reported_and_erased
         Ok(vec![])
     );
 }
+
+#[test]
+#[should_panic(expected = "the archive holds the caller's number as plain text")]
+fn known_issue_stored_data_is_encrypted() {
+    let calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    let (fixture, _) = create_admin(&calls);
+    let paths = list_files(&fixture.root.path().join("archive"));
+    let has_number =
+        |path| String::from_utf8_lossy(&fs::read(path).unwrap()).contains(&calls[0].caller);
+    assert!(
+        !paths.iter().any(has_number),
+        "the archive holds the caller's number as plain text"
+    );
+}
+
+#[test]
+fn payout_of_an_unreachable_log_group_needs_a_verification_after_a_later_call_was_erased() {
+    use crate::consent_call::ConsentCall;
+    use crate::later_calls::{assert_not_executed, execute_batch, park_approval};
+    for is_retention in [false, true] {
+        let (fixture, admin) = create_admin(&[]);
+        let mut redial = ConsentCall::new(1, 30, 900).remove_dialogue();
+        redial.finish_call(&fixture, ActionStatus::Withdrawn);
+        (0..3).for_each(|slot| fixture.archive.activate_slot(1, slot).unwrap());
+        match is_retention {
+            true => assert_eq!(admin.erase_before(kiln_net::read_unix_ms()).unwrap(), 1),
+            false => assert_eq!(
+                admin.erase_call(redial.id).unwrap().erased_calls,
+                [redial.id]
+            ),
+        }
+        (0..3).for_each(|slot| fixture.archive.deactivate_slot(1, slot).unwrap());
+        let mut call = ConsentCall::new(1, 60, 900).say_turns(&["yes"]);
+        call.id = CallId::new(call.id.unix_ms(), 1, 1);
+        let id = call.finish_call(&fixture, ActionStatus::Parked);
+        let (_, other_group_id) = park_approval(&fixture, 2);
+        assert_eq!(execute_batch(&admin).succeeded, [other_group_id]);
+        assert_not_executed(&admin, &id, "erased while");
+    }
+}
+
+#[test]
+fn erasure_removes_the_tool_result_of_a_resolved_action_and_keeps_its_audit_record() {
+    use kiln_agent::{ToolOutcome, Toolbox};
+    const DESCRIPTION: &str = "i was in hospital";
+    for is_retention in [false, true] {
+        let (fixture, admin) = create_admin(&[]);
+        let mut call = crate::consent_call::ConsentCall::new(1, 30, 900).remove_consent();
+        let id = call.finish_call(&fixture, ActionStatus::Parked);
+        let tools = Toolbox::default().with_tool("pay", async |_| {
+            ToolOutcome::Succeeded(format!("{DESCRIPTION:?}"))
+        });
+        let resolution =
+            serde_json::from_str(r#"{"decision": "execute", "operator": "test"}"#).unwrap();
+        let action = admin.resolve_action(&id, &resolution, &tools).unwrap();
+        assert!(action.result.unwrap().contains(DESCRIPTION));
+        match is_retention {
+            true => assert_eq!(admin.erase_before(kiln_net::read_unix_ms()).unwrap(), 1),
+            false => assert!(admin.erase_call(call.id).unwrap().is_complete()),
+        }
+        admin.finish_erasures(u64::MAX).unwrap();
+        for text in [DESCRIPTION, "amount"] {
+            assert_eq!(count_files_containing(&fixture, text), 0, "{text}");
+        }
+        let action = crate::evidence::read_action(&admin, &call);
+        assert_eq!(
+            (action.state, action.audit.len()),
+            (kiln_admin::detail::ActionState::Succeeded, 2)
+        );
+    }
+}

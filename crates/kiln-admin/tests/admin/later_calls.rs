@@ -379,3 +379,17 @@ fn batch_retries_unknown_outcomes_and_stops_when_the_tool_keeps_failing() {
         );
     }
 }
+
+#[test]
+fn approval_needs_a_review_unless_the_caller_ended_the_call() {
+    use kiln_protocol::record::CloseReason;
+    for reason in [CloseReason::Lost, CloseReason::PlatformFailure] {
+        let (fixture, admin) = create_admin(&[]);
+        let mut call = ConsentCall::new(1, 60, 900).say_turns(&["yes"]);
+        call.close_reason = reason;
+        let id = call.finish_call(&fixture, ActionStatus::Parked);
+        assert_eq!(execute_batch(&admin).succeeded, [""; 0]);
+        let error = resolve_action(&admin, &id, Decision::Execute, false).unwrap_err();
+        assert!(error.to_string().contains("reviewed the audio"), "{error}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kiln_admin::detail::ActionState;
-use kiln_admin::{CallState, Decision, Resolution, Role, Webhook};
+use kiln_admin::{CallState, Decision, Resolution, RestoreGuard, Role, Webhook};
 
 use crate::damage::{copy_directory, dismiss_actions, list_parked_calls};
 use crate::evidence::{build_toolbox, read_action, resolve_action};
@@ -16,6 +16,15 @@ impl Fixture {
             &self.root.path().join("archive"),
             &self.root.path().join("backup"),
         );
+    }
+
+    /// The guard of a log replica on the host that [`Self::open_admin`] calls `host_name`.
+    fn create_guard(&self, host_name: &str) -> RestoreGuard {
+        RestoreGuard::new(self.archive.clone(), &self.root.path().join(host_name))
+    }
+
+    fn delete_from_backup(&self, path: impl ToString) {
+        fs::remove_file(self.root.path().join("backup").join(path.to_string())).unwrap();
     }
 
     /// With `is_overlay`, the backup is copied over the archive's objects.
@@ -98,6 +107,7 @@ fn dismissal_survives_the_loss_of_the_last_sequence_entry() {
     resolve_action(&admin, &id, Decision::Dismiss, false).unwrap();
     let paths = list_files(&fixture.root.path().join("archive/sequences"));
     fs::remove_file(paths.iter().max().unwrap()).unwrap();
+    fs::remove_dir_all(fixture.root.path().join("archive/copies")).unwrap();
     assert_not_executed(&admin, &id, "dismissed");
 }
 
@@ -175,8 +185,7 @@ fn webhook_does_not_retry_a_call_that_the_restore_has_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the access log has lost an entry")]
-fn known_issue_access_log_survives_a_restore() {
+fn access_log_survives_a_restore() {
     let calls = [make_call(1, 0, ActionStatus::Succeeded)];
     let (fixture, admin) = create_admin(&calls);
     fixture.create_backup();
@@ -199,6 +208,7 @@ fn loss_of_a_calls_last_sequence_entry_is_detected() {
     );
     let paths = list_files(&fixture.root.path().join("archive/sequences"));
     fs::remove_file(paths.iter().max().unwrap()).unwrap();
+    fs::remove_dir_all(fixture.root.path().join("archive/copies")).unwrap();
     let problems = admin.verify_archive(None, false).unwrap().problems;
     assert!(
         !problems.is_empty(),
@@ -246,10 +256,19 @@ fn audio_of_a_call_that_was_in_progress_at_the_backup_is_erased() {
 }
 
 #[test]
-#[should_panic(expected = "the caller's audio remains")]
-fn known_issue_erasure_by_caller_finds_the_audio_of_a_call_that_a_restore_has_lost() {
-    let (fixture, admin, call) = restore_backup_without_manifest(|_, _| {});
-    admin.erase_caller(&call.caller).unwrap();
+fn erasure_by_caller_finds_the_audio_of_a_call_that_a_restore_has_lost() {
+    let (fixture, admin, call) =
+        restore_backup_without_manifest(|admin, _| admin.reapply_decisions().unwrap());
+    assert!(admin.erase_caller("+15550109999").unwrap().is_complete());
+    assert!(
+        has_audio(&fixture, &call),
+        "another caller's erasure removed the audio"
+    );
+    let report = admin.erase_caller(&call.caller).unwrap();
+    assert_eq!(
+        (report.is_complete(), report.erased_calls),
+        (true, vec![call.id])
+    );
     assert!(!has_audio(&fixture, &call), "the caller's audio remains");
 }
 
@@ -260,5 +279,272 @@ fn archive_that_predates_parked_markers_is_not_reported_as_damaged() {
     assert_eq!(
         admin.verify_archive(None, false).unwrap().problems,
         [].into()
+    );
+}
+
+#[test]
+fn access_log_returns_from_the_copy_of_a_log_replica() {
+    let calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    let (fixture, admin) = create_admin(&calls);
+    fixture.create_backup();
+    (admin.record_access("operator-1", kiln_admin::AccessKind::Listen, calls[0].id)).unwrap();
+    let guard = fixture.create_guard("replica");
+    guard.synchronize_accesses(&mut None).unwrap();
+    fixture.restore_backup(false);
+    guard.synchronize_accesses(&mut None).unwrap();
+    let admin = fixture.open_admin("new", Settings::default());
+    for call_id in [None, Some(calls[0].id)] {
+        assert_eq!(
+            admin.list_accesses(call_id, None).unwrap().accesses.len(),
+            1
+        );
+    }
+}
+
+#[test]
+fn refusal_stops_a_payout_after_the_loss_of_its_sequence_entry() {
+    use kiln_protocol::sequence::EntryKind;
+    let (fixture, admin) = create_admin(&[]);
+    let (call, _) = park_approval(&fixture, 1);
+    let redial = crate::consent_call::ConsentCall::new(1, 5, 900);
+    redial.append_entries(&fixture, &[EntryKind::Refusal]);
+    let root = fixture.root.path().join("archive");
+    let path = list_files(&root.join("sequences"))
+        .into_iter()
+        .max()
+        .unwrap();
+    fs::remove_file(&path).unwrap();
+    assert_eq!(read_action(&admin, &call).state, ActionState::Refused);
+    let problems = admin.verify_archive(None, false).unwrap().problems;
+    assert!(
+        problems.keys().map(|name| root.join(name)).eq([path]),
+        "{problems:?}"
+    );
+}
+
+#[test]
+fn loss_of_a_refusal_that_has_no_copy_is_detected() {
+    let (fixture, admin) = create_admin(&[]);
+    let mut call = crate::consent_call::ConsentCall::new(1, 30, 900).say_turns(&["no"]);
+    call.finish_call(&fixture, ActionStatus::Refused);
+    call.append_entries(&fixture, &[kiln_protocol::sequence::EntryKind::Refusal]);
+    let root = fixture.root.path().join("archive");
+    fs::remove_dir_all(root.join("copies")).ok();
+    let count_problems = || admin.verify_archive(None, false).unwrap().problems.len();
+    assert_eq!(count_problems(), 0);
+    fs::remove_file(list_files(&root.join("sequences")).iter().max().unwrap()).unwrap();
+    assert_eq!(count_problems(), 1);
+}
+
+/// Release 0.2.0's procedure copies the manifests before the markers and the change lists.
+#[test]
+fn backup_that_names_calls_which_ended_during_it_restores_without_damage() {
+    use kiln_archive::{Marker, build_manifest_path};
+    for host_name in ["index", "new"] {
+        let statuses = [ActionStatus::Succeeded, ActionStatus::Parked];
+        let calls =
+            [0, 1, 2, 3, 4, 5].map(|index| make_call(index, 0, statuses[index as usize % 2]));
+        let (fixture, admin) = create_admin(&calls[..1]);
+        calls[1..4]
+            .chunks(1)
+            .for_each(|calls| fixture.archive_calls(calls));
+        fixture
+            .archive
+            .put_call_marker(Marker::Parked, calls[5].id)
+            .unwrap();
+        fixture.create_backup();
+        calls[2..4]
+            .iter()
+            .for_each(|call| fixture.delete_from_backup(build_manifest_path(call.id)));
+        fixture.archive_calls(&calls[4..]);
+        admin.reapply_decisions().unwrap();
+        fixture.restore_backup(false);
+
+        let (admin, guard) = (
+            fixture.open_admin(host_name, Settings::default()),
+            fixture.create_guard(host_name),
+        );
+        let assert_intact = || {
+            let report = admin.verify_archive(None, false).unwrap();
+            assert_eq!(report.problems, [].into());
+            assert_eq!(
+                BTreeSet::from_iter(report.lost_calls),
+                [2, 3, 5].map(|index| calls[index].id).into()
+            );
+        };
+        match host_name {
+            "new" => guard.inspect_unknown_archive().unwrap(),
+            _ => assert_intact(),
+        }
+        guard.synchronize_decisions().unwrap();
+        fixture.archive_calls(&[make_call(6, 0, ActionStatus::Succeeded)]);
+        assert_intact();
+        let list = admin.search_calls(&CallQuery::default()).unwrap();
+        assert_eq!((list.calls.len(), list.damaged_objects), (3, vec![]));
+        let list = admin.list_parked_actions(&Default::default()).unwrap();
+        assert_eq!((list.actions.len(), list.damaged_objects), (1, vec![]));
+        assert_eq!(
+            admin.erase_caller(&calls[2].caller).unwrap().erased_calls,
+            [calls[2].id]
+        );
+        assert!(!has_audio(&fixture, &calls[2]));
+    }
+}
+
+#[test]
+fn older_manifest_that_a_backup_lacks_is_damage() {
+    let calls = [0, 1, 2].map(|index| make_call(index, 0, ActionStatus::Succeeded));
+    let (fixture, admin) = create_admin(&calls[..1]);
+    fixture.archive_calls(&calls[1..2]);
+    fixture.create_backup();
+    let path = kiln_archive::build_manifest_path(calls[0].id).to_string();
+    fixture.delete_from_backup(&path);
+    fixture.archive_calls(&calls[2..]);
+    admin.reapply_decisions().unwrap();
+    fixture.restore_backup(false);
+    admin.reapply_decisions().unwrap();
+    assert!(
+        admin
+            .verify_archive(None, false)
+            .unwrap()
+            .problems
+            .keys()
+            .eq([&path])
+    );
+}
+
+#[test]
+fn erasure_by_caller_names_lost_audio_whose_pack_has_no_number() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let call = make_call(1, 0, ActionStatus::Succeeded);
+    let part = kiln_archive::PackPart {
+        caller_number: None,
+        ..call.build_audio()
+    };
+    fixture.archive.put_pack(vec![part]).unwrap();
+    fixture
+        .create_guard("index")
+        .inspect_unknown_archive()
+        .unwrap();
+    let report = admin.erase_caller(&call.caller).unwrap();
+    assert!(
+        report
+            .damaged_objects
+            .concat()
+            .contains(&call.id.to_string()),
+        "{report:?}"
+    );
+    admin.erase_call(call.id).unwrap();
+    assert!(admin.erase_caller(&call.caller).unwrap().is_complete());
+}
+
+#[test]
+fn new_host_of_a_running_cluster_records_no_rollback() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (_, id) = park_approval(&fixture, 1);
+    let closing_id = make_call(2, 0, ActionStatus::Parked).id;
+    let marker = kiln_archive::Marker::Parked;
+    fixture.archive.put_call_marker(marker, closing_id).unwrap();
+    fixture
+        .create_guard("index")
+        .inspect_unknown_archive()
+        .unwrap();
+    fixture
+        .archive
+        .delete_call_marker(marker, closing_id)
+        .unwrap();
+    assert_eq!(execute_batch(&admin).succeeded, [id]);
+}
+
+#[test]
+fn audio_without_a_manifest_is_erased_beyond_its_first_hour() {
+    let fixture = Fixture::new();
+    let call = make_call(1, 5, ActionStatus::Succeeded);
+    let root = fixture.root.path().join("archive");
+    for elapsed_s in [10, 3630, 5000] {
+        let parts = fixture.archive.put_pack(vec![call.build_audio()]).unwrap();
+        let name = CallId::new(call.id.unix_ms() + elapsed_s * 1000, 0, 0).to_string();
+        let directory = root.join("packs").join(&name[..7]);
+        fs::create_dir_all(&directory).unwrap();
+        fs::rename(
+            root.join(parts[0].build_pack_path().as_ref()),
+            directory.join(name),
+        )
+        .unwrap();
+    }
+    fixture
+        .open_admin("index", Settings::default())
+        .erase_call(call.id)
+        .unwrap();
+    assert!(!has_audio(&fixture, &call));
+}
+
+#[test]
+fn refusal_that_takes_the_index_of_a_lost_request_stops_the_payout() {
+    let (fixture, admin) = create_admin(&[]);
+    let (call, id) = park_approval(&fixture, 1);
+    for name in ["archive/sequences", "archive/copies"] {
+        fs::remove_dir_all(fixture.root.path().join(name)).unwrap();
+    }
+    let redial = crate::consent_call::ConsentCall::new(1, 5, 900);
+    redial.append_entries(&fixture, &[kiln_protocol::sequence::EntryKind::Refusal]);
+    assert_eq!(read_action(&admin, &call).state, ActionState::Refused);
+    assert_not_executed(&admin, &id, "refused");
+}
+
+#[test]
+fn index_finds_a_restored_manifest_that_no_change_list_names() {
+    for is_recorded in [false, true] {
+        let calls = [0, 1].map(|index| make_call(index, 0, ActionStatus::Succeeded));
+        let (fixture, admin) = create_admin(&calls[..1]);
+        assert_eq!(search_ids(&admin, CallQuery::default()).len(), 1);
+        fixture.archive_calls(&calls[1..]);
+        let guard = fixture.create_guard("replica");
+        guard.synchronize_decisions().unwrap();
+        fixture.create_backup();
+        fixture.delete_from_backup("streams/import/0/1");
+        fixture.restore_backup(false);
+        match is_recorded {
+            true => drop(guard.synchronize_decisions().unwrap()),
+            false => fixture.archive.invalidate_parked_markers().unwrap(),
+        }
+        assert_eq!(search_ids(&admin, CallQuery::default()).len(), 2);
+    }
+}
+
+#[test]
+fn call_is_erased_again_although_the_restore_has_lost_the_refusal_of_its_payout() {
+    let (fixture, admin) = create_admin(&[]);
+    let (call, id) = park_approval(&fixture, 1);
+    fixture.create_backup();
+    let redial = crate::consent_call::ConsentCall::new(1, 5, 900);
+    redial.append_entries(&fixture, &[kiln_protocol::sequence::EntryKind::Refusal]);
+    assert!(admin.erase_call(call.id).unwrap().is_complete());
+    fixture.restore_backup(false);
+    admin.reapply_erasures(&mut BTreeSet::new()).unwrap();
+    assert_eq!(
+        admin.read_call(call.id).unwrap().listing.state,
+        CallState::Erased
+    );
+    assert_not_executed(&admin, &id, "evidence was erased");
+}
+
+#[test]
+fn host_that_notices_a_restore_late_does_not_date_it_again() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    fixture.create_backup();
+    fixture.archive_calls(&[make_call(1, 0, ActionStatus::Succeeded)]);
+    let late_host = fixture.open_admin("late", Settings::default());
+    [&admin, &late_host]
+        .iter()
+        .for_each(|host| host.reapply_decisions().unwrap());
+    fixture.restore_backup(false);
+    admin.reapply_decisions().unwrap();
+    let mut call = crate::consent_call::ConsentCall::new(1, 0, 900).say_turns(&["yes"]);
+    let id = call.finish_call(&fixture, ActionStatus::Parked);
+    while kiln_net::read_unix_ms() <= call.id.unix_ms() {}
+    assert_eq!(
+        resolve_action(&late_host, &id, Decision::Execute, false).unwrap(),
+        ActionState::Succeeded
     );
 }

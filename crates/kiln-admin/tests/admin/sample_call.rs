@@ -78,6 +78,7 @@ impl SampleCall {
         kiln_protocol::frame_codec::encode_frames(&frames, &sent_frames, &mut block);
         PackPart {
             call_id: self.id,
+            caller_number: Some(self.caller.clone()),
             first_frame: 0,
             frame_count: FRAME_COUNT,
             blocks: vec![block.into()],

@@ -78,4 +78,16 @@ fn calls_are_delivered_at_least_once_across_failures_and_a_lost_index() {
     let call = SampleCall::new(4, start_ms + HOUR_MS, ActionStatus::Succeeded);
     fixture.archive_calls(std::slice::from_ref(&call));
     assert_eq!(run_jobs("third", StatusCode::OK, 1), (vec![call.caller], 0));
+
+    // A controller's clock is three hours behind.
+    let call = make_call(5, 3, ActionStatus::Succeeded);
+    fixture.archive_calls(std::slice::from_ref(&call));
+    assert_eq!(run_jobs("third", StatusCode::BAD_REQUEST, 2), (vec![], 1));
+    assert_eq!(run_jobs("third", StatusCode::BAD_REQUEST, 3), (vec![], 1));
+    assert_eq!(
+        run_jobs("fourth", StatusCode::OK, 4),
+        (vec![call.caller], 0)
+    );
+    assert_eq!(run_jobs("fourth", StatusCode::OK, 5), (vec![], 0));
+    assert_eq!(run_jobs("fifth", StatusCode::OK, 6), (vec![], 0));
 }

@@ -133,6 +133,7 @@ fn deleted_sequence_entry_is_an_error_and_not_the_end_of_the_sequence() {
         |path: std::path::PathBuf| fs::read_dir(path).unwrap().next().unwrap().unwrap().path();
     let entry_path = find_child(find_child(settings.directory.join("sequences"))).join("0");
     fs::remove_file(&entry_path).unwrap();
+    fs::remove_dir_all(settings.directory.join("copies")).unwrap();
     assert!(matches!(archive.read_sequence(""), Err(Error::NotFound(_))));
     let problems = archive.verify(0).unwrap().problems;
     assert!(
@@ -140,5 +141,79 @@ fn deleted_sequence_entry_is_an_error_and_not_the_end_of_the_sequence() {
             .keys()
             .map(|path| settings.directory.join(path))
             .eq([entry_path])
+    );
+}
+
+#[test]
+fn lost_refusal_or_release_still_forbids_a_release() {
+    use kiln_protocol::sequence::EntryKind;
+    for kind in [EntryKind::Refusal, EntryKind::Release] {
+        let (_root, settings) = create_directory_settings();
+        let archive = Archive::create(&settings).unwrap();
+        let append_entry = |kind, index| {
+            let mut append = Append::default();
+            append.entry.call_id = make_call_id(index);
+            append.entry.set_kind(kind);
+            archive.append_to_sequence(&append).unwrap()
+        };
+        // The first attempt fails before its copy.
+        append_entry(kind, 1);
+        fs::remove_dir_all(settings.directory.join("copies")).ok();
+        let expected = append_entry(kind, 1);
+        fs::remove_dir_all(settings.directory.join("sequences")).unwrap();
+        assert_eq!(append_entry(EntryKind::Release, 2), expected);
+    }
+}
+
+#[test]
+fn refusal_forbids_the_release_of_a_request_that_a_restore_has_lost() {
+    use kiln_protocol::sequence::EntryKind;
+    for (known_length, is_refused) in [(1, true), (2, true), (3, true), (1, false)] {
+        let archive = Archive::in_memory();
+        let append_entry = |kind, index, known_length| {
+            let mut append = Append {
+                known_length,
+                ..Default::default()
+            };
+            append.entry.call_id = make_call_id(index);
+            append.entry.set_kind(kind);
+            archive
+                .append_to_sequence(&append)
+                .unwrap()
+                .contains(&append.entry)
+        };
+        if is_refused {
+            append_entry(EntryKind::Refusal, 2, 0);
+        }
+        append_entry(EntryKind::Request, 1, known_length);
+        assert_eq!(
+            append_entry(EntryKind::Release, 1, known_length),
+            !is_refused
+        );
+    }
+}
+
+#[test]
+fn slot_owner_that_has_stopped_is_not_taken_for_a_running_one() {
+    use std::time::{Duration, SystemTime};
+    let (_root, settings) = create_directory_settings();
+    let archive = Archive::create(&settings).unwrap();
+    let [_, successor] = [(1, "first"), (2, "second")].map(|(generation, machine)| {
+        let owner = kiln_archive::SlotOwner {
+            generation,
+            machine: machine.into(),
+        };
+        archive.put_slot_owner(0, 0, &owner).unwrap();
+        owner
+    });
+    archive.activate_slot(0, 0).unwrap();
+    let marker = fs::File::open(settings.directory.join("active/0-0")).unwrap();
+    marker
+        .set_modified(SystemTime::now() - Duration::from_secs(58))
+        .unwrap();
+    archive.wait_for_successor_renewal(0, 0, "first").unwrap();
+    assert_eq!(
+        archive.has_running_successor(0, 0, "first", &successor),
+        Ok(false)
     );
 }

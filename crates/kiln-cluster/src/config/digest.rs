@@ -78,6 +78,10 @@ impl ClusterConfig {
         {
             hasher.update(token.to_string().as_bytes());
         }
+        if let (NodeKind::Log { .. }, Some(days)) = (kind, self.file.console.get("retention_days"))
+        {
+            hasher.update(days.to_string().as_bytes());
+        }
         Ok(format!("{:016x}", hasher.digest()))
     }
 

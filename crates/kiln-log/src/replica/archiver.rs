@@ -273,6 +273,10 @@ impl Archiver {
                     pack_bytes += blocks.iter().map(|block| block.len()).sum::<usize>();
                     parts.push(PackPart {
                         call_id,
+                        caller_number: kiln_archive::CallSummary::find_caller_number(
+                            &call.log.records,
+                            &call.summary,
+                        ),
                         first_frame: resident_frames.start,
                         frame_count: resident_frames.len() as u32,
                         blocks,

@@ -355,7 +355,7 @@ impl Replica {
     }
 
     /// Whether the replica has every entry that its slot has voted for.
-    fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.has_complete_journal || self.is_ready()
     }
 

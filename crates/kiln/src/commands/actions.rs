@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kiln_admin::detail::ActionState;
 use kiln_admin::{ActionList, ActionQuery, Batch, Decision, Resolution};
 use kiln_protocol::CallId;
@@ -12,6 +12,7 @@ use super::calls::output::{
     format_action, format_json, format_table, format_time, format_variant, print_output,
     report_omissions,
 };
+use super::calls::{OperatorArgument, build_audit_name};
 use crate::nodes::console::{load_settings, open_admin};
 
 #[derive(clap::Args)]
@@ -28,11 +29,16 @@ pub(crate) struct Arguments {
 #[derive(clap::Args)]
 struct AuditArguments {
     /// Your name, for the audit record
-    #[arg(long, env = "USER")]
+    #[arg(long, env = "USER", value_parser = parse_audit_name)]
     operator: String,
     /// The reason, for the audit record
     #[arg(long, default_value = "", hide_default_value = true)]
     note: String,
+}
+
+fn parse_audit_name(name: &str) -> Result<String> {
+    ensure!(!name.trim().is_empty(), "expected a name");
+    Ok(build_audit_name(name))
 }
 
 #[derive(clap::Subcommand)]
@@ -54,6 +60,8 @@ enum Command {
         /// The most actions to list, at most 100000
         #[arg(long, default_value_t = ActionQuery::default().limit)]
         limit: u32,
+        #[command(flatten)]
+        operator: OperatorArgument,
     },
     /// Execute, dismiss or confirm a parked action; repeating the command is safe
     #[command(group(clap::ArgGroup::new("decision").required(true)))]
@@ -81,7 +89,7 @@ enum Command {
         #[arg(long, value_name = "CALL_ID", value_delimiter = ',')]
         reviewed_call: Vec<kiln_protocol::CallId>,
     },
-    /// Execute the actions whose only defect is that the call ended in the hold, over ten minutes ago
+    /// Execute the actions whose only defect is that the caller hung up in the hold, over ten minutes ago
     ExecuteBatch {
         #[command(flatten)]
         audit: AuditArguments,
@@ -101,6 +109,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             search,
             after,
             limit,
+            operator,
         } => {
             admin.reapply_decisions()?;
             let list = admin.list_parked_actions(&ActionQuery {
@@ -111,6 +120,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
                 limit,
             })?;
             print_output(&if arguments.json {
+                admin.record_evidence_reads(&operator.build_audit_name(), &list.actions)?;
                 format_json(&list)?
             } else {
                 format_action_list(&list)
@@ -192,6 +202,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
                 return Ok(ExitCode::FAILURE);
             }
             let action = result?;
+            admin.record_evidence_reads(&resolution.operator, std::slice::from_ref(&action))?;
             print_output(&if arguments.json {
                 format_json(&action)?
             } else {

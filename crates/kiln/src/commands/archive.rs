@@ -60,6 +60,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
                 format_json(&report)?
             } else {
                 format_table(problems.map(|(path, problem)| [path.clone(), problem.clone()]))
+                    + &format_table(report.lost_calls.iter().map(|id| {
+                        [format!(
+                            "Call {id} ended during the restored backup, which lacks it."
+                        )]
+                    }))
                     + &format!(
                         "Objects read: {}. Problems: {}.\n",
                         report.object_count,

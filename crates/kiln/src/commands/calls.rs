@@ -70,17 +70,21 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct OperatorArgument {
+pub(super) struct OperatorArgument {
     /// Your name, for the access log
     #[arg(long, env = "USER", default_value = "unknown")]
     operator: String,
 }
 
 impl OperatorArgument {
-    /// Marks the name as not authenticated.
-    fn build_audit_name(&self) -> String {
-        format!("{} (command)", self.operator)
+    pub(super) fn build_audit_name(&self) -> String {
+        build_audit_name(&self.operator)
     }
+}
+
+/// Marks `name` as not authenticated. No operator's name has a parenthesis.
+pub(super) fn build_audit_name(name: &str) -> String {
+    format!("{name} (command)")
 }
 
 #[derive(clap::Args)]

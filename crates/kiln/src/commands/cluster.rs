@@ -139,6 +139,7 @@ fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
     }
     cluster.check_moved_nodes(host)?;
     let outdated_nodes = cluster.list_outdated_nodes(host)?;
+    cluster.check_authority(&outdated_nodes)?;
     let added_nodes = cluster.list_stopped_nodes(host);
     kill_process(supervisor_pid, Signal::HUP)?;
     println!("Added nodes are starting and removed nodes are draining.");
@@ -334,6 +335,7 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
     cluster.config.assign_archive_id()?;
     let supervisor = Supervisor::new(find_program_path()?, cluster.config.clone(), host)?;
     supervisor.set_nodes(&cluster.config, nodes);
+    supervisor.resume_removed_replicas(host)?;
     let mut reserved_hosts = cluster.config.file.hosts.clone();
     let mut added_ports = Vec::new();
     for signal in signals.forever() {

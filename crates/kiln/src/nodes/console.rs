@@ -1,22 +1,15 @@
 //! `kiln console`, and the administrative access that it shares with the commands.
 
-use std::collections::BTreeSet;
 use std::net::TcpListener;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kiln_admin::console::Console;
-use kiln_admin::{Admin, RestoreGuard, Settings};
+use kiln_admin::{Admin, Settings};
 use kiln_archive::Archive;
-use kiln_cluster::{Cluster, ClusterConfig, NodeKind, Port};
+use kiln_cluster::{Cluster, ClusterConfig, Port};
 use kiln_log::LogReader;
 
 use super::NodeContext;
-
-/// A replica waits this many times as long as its last copy took, within the two limits.
-const GUARD_IDLE_RATIO: u32 = 20;
-const MIN_GUARD_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_GUARD_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Parses and validates the `[console]` section.
 pub(crate) fn load_settings(config: &ClusterConfig) -> Result<Settings> {
@@ -24,60 +17,19 @@ pub(crate) fn load_settings(config: &ClusterConfig) -> Result<Settings> {
     settings
         .validate()
         .map_err(|cause| anyhow!("{}: {cause}", config.path.display()))?;
-    ensure!(
-        settings.retention_days.is_none() || config.file.hosts.iter().any(|host| host.console),
-        "{}: `console.retention_days`: the console enforces it, and no host has `console = true`",
-        config.path.display()
-    );
     Ok(settings)
 }
 
 pub(crate) fn open_admin(config: &ClusterConfig, settings: Settings) -> Result<Admin> {
-    let reader = LogReader::new(
-        &config.load_access()?,
-        Archive::open(&config.load_archive_settings()?)?,
-    );
-    Admin::open(settings, reader, &config.get_data_path("")).with_context(|| {
+    let access = config.load_access()?;
+    let reader = LogReader::new(&access, Archive::open(&config.load_archive_settings()?)?);
+    let admin = Admin::open(settings, reader, &config.get_data_path("")).with_context(|| {
         format!(
             "cannot open {}, which is a cache and safe to delete",
             config.get_data_path(kiln_admin::INDEX_DIRECTORY).display()
         )
-    })
-}
-
-/// Makes a log replica's host keep a copy of the operators' decisions. In a cluster without a console,
-/// the replicas of the first group also complete and repeat erasures.
-pub(super) fn spawn_restore_guard(NodeContext { config, spec }: &NodeContext) -> Result<()> {
-    let hosts = &config.file.hosts;
-    let first_group = hosts.iter().flat_map(|host| &host.log_groups).min();
-    let repeats_erasures = !hosts.iter().any(|host| host.console)
-        && first_group.is_some_and(|&group| spec.kind == NodeKind::Log { group });
-    let archive = Archive::open(&config.load_archive_settings()?)?;
-    let guard = RestoreGuard::new(archive, &config.get_data_path(""));
-    let (config, mut checked_ids) = (config.clone(), BTreeSet::new());
-    let mut run_jobs = move || -> Result<()> {
-        let has_erasures = guard.synchronize_decisions()?.has_erasures();
-        if repeats_erasures && has_erasures {
-            let admin = open_admin(&config, load_settings(&config)?)?;
-            admin.reapply_erasures(&mut checked_ids)?;
-            admin.finish_erasures(kiln_net::read_unix_ms())?;
-        }
-        Ok(())
-    };
-    let thread = std::thread::Builder::new().name("restore-guard".to_owned());
-    thread.spawn(move || {
-        let mut has_failed = false;
-        loop {
-            let (start, result) = (Instant::now(), run_jobs());
-            if let (Err(error), false) = (&result, has_failed) {
-                tracing::info!("cannot copy the operators' decisions yet: {error:#}");
-            }
-            has_failed = result.is_err();
-            let delay = start.elapsed() * GUARD_IDLE_RATIO;
-            std::thread::sleep(delay.clamp(MIN_GUARD_INTERVAL, MAX_GUARD_INTERVAL));
-        }
     })?;
-    Ok(())
+    Ok(admin.with_removed_groups(access))
 }
 
 fn load_node_settings(NodeContext { config, spec }: &NodeContext) -> Result<Settings> {

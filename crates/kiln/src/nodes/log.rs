@@ -46,6 +46,6 @@ fn run_replica(context: &NodeContext) -> Result<()> {
     let member = context.config.build_member(&context.spec);
     kiln_log::check_not_retired(&settings, &archive, &member)?;
     let node = context.start_node()?;
-    super::console::spawn_restore_guard(context)?;
+    super::replica_jobs::spawn_jobs(context)?;
     Ok(kiln_log::run(settings, &archive, node)?)
 }

@@ -7,6 +7,7 @@ pub(crate) mod controller;
 pub(crate) mod gateway;
 pub(crate) mod log;
 mod reload;
+mod replica_jobs;
 pub(crate) mod speech;
 pub(crate) mod worker;
 
@@ -70,6 +71,7 @@ impl NodeArguments {
                 names.join(", ")
             );
         };
+        config.assign_archive_id()?;
         if std::env::var_os("KILN_SUPERVISOR_PID").is_some()
             && let Err(error) = config.save_startup_settings(&spec)
         {

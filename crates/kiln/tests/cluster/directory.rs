@@ -2,16 +2,40 @@
 
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(180);
+/// A machine has ports for 26 local clusters.
+const MAX_CLUSTER_COUNT: u32 = 20;
+
+static CLUSTER_COUNT: Mutex<u32> = Mutex::new(0);
+static CLUSTER_STOPPED: Condvar = Condvar::new();
 
 /// The working directory of a local cluster, which stops when this is dropped.
 pub struct ClusterDirectory(pub tempfile::TempDir);
 
 impl ClusterDirectory {
     pub fn new() -> Self {
+        let count = CLUSTER_COUNT.lock().unwrap();
+        *CLUSTER_STOPPED
+            .wait_while(count, |count| *count >= MAX_CLUSTER_COUNT)
+            .unwrap() += 1;
         Self(tempfile::tempdir().unwrap())
+    }
+
+    /// Writes a cluster file without starting its nodes.
+    pub fn write_config(&self, overrides: &[&str]) -> kiln_cluster::PortReservation {
+        let options = kiln_cluster::LocalOptions {
+            calls: 4,
+            worker_counts: [3; _],
+            overrides: overrides.iter().map(|text| text.parse().unwrap()).collect(),
+            ..Default::default()
+        };
+        let (file, ports) = kiln_cluster::plan_local_cluster(&options).unwrap();
+        std::fs::create_dir_all(self.0.path().join(".kiln")).unwrap();
+        file.save(&self.get_config_path()).unwrap();
+        ports
     }
 
     fn build_kiln_command(&self) -> Command {
@@ -59,6 +83,8 @@ impl ClusterDirectory {
 impl Drop for ClusterDirectory {
     fn drop(&mut self) {
         drop(self.build_command(&["down"]).output());
+        *CLUSTER_COUNT.lock().unwrap() -= 1;
+        CLUSTER_STOPPED.notify_one();
     }
 }
 

@@ -1,6 +1,8 @@
 //! Real clusters on loopback, operated through the `kiln` command.
 
+mod certificates;
 mod directory;
+mod erasure;
 mod local;
 mod operation;
 mod released_data;

@@ -12,13 +12,13 @@ fn start_cluster() -> ClusterDirectory {
     directory
 }
 
-fn edit_file(directory: &ClusterDirectory, edit: impl FnOnce(&mut ClusterFile)) {
+pub fn edit_file(directory: &ClusterDirectory, edit: impl FnOnce(&mut ClusterFile)) {
     let mut config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
     edit(&mut config.file);
     config.file.save(&config.path).unwrap();
 }
 
-fn read_pid(directory: &ClusterDirectory, name: &str) -> Pid {
+pub fn read_pid(directory: &ClusterDirectory, name: &str) -> Pid {
     let path = directory
         .0
         .path()
@@ -26,7 +26,7 @@ fn read_pid(directory: &ClusterDirectory, name: &str) -> Pid {
     Pid::from_raw(std::fs::read_to_string(path).unwrap().parse().unwrap()).unwrap()
 }
 
-fn read_status(directory: &ClusterDirectory) -> (bool, String) {
+pub fn read_status(directory: &ClusterDirectory) -> (bool, String) {
     let output = directory.run_command("cluster status");
     (
         output.status.success(),
@@ -200,7 +200,7 @@ fn find_host<'a>(file: &'a mut ClusterFile, name: &str) -> &'a mut Host {
         .unwrap()
 }
 
-fn set_log_groups(directory: &ClusterDirectory, groups: &[u16]) {
+pub fn set_log_groups(directory: &ClusterDirectory, groups: &[u16]) {
     edit_file(directory, |file| {
         let hosts = file
             .hosts
@@ -240,6 +240,8 @@ fn reload_waits_for_added_nodes_and_refuses_to_move_a_log_replica_onto_another()
     };
     set_log_groups(&directory, &[1, 0]);
     assert_refused("change only the end");
+    set_log_groups(&directory, &[0, 2]);
+    assert_refused("let a removed log group drain");
     set_log_groups(&directory, &[0, 1]);
     edit_file(&directory, |file| {
         find_host(file, "z0m0").zone = 1;
@@ -314,4 +316,19 @@ fn nodes_start_through_the_symbolic_link_that_an_upgrade_switches() {
     let pid = read_pid(&directory, "controller-z0m0-0").as_raw_nonzero();
     let command_line = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
     assert_eq!(command_line.split('\0').next(), link.to_str());
+}
+
+#[test]
+fn removed_log_replica_that_is_retired_counts_as_drained() {
+    let directory = ClusterDirectory::new();
+    let _ports = directory.write_config(&[]);
+    let path = directory.0.path().join(".kiln/data/log-z0m0-0");
+    std::fs::create_dir_all(&path).unwrap();
+    std::fs::write(path.join("retired"), "successor").unwrap();
+    let output = directory.run_command("log --name=log-z0m0-0");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("is retired"),
+        "{output:?}"
+    );
+    directory.read_output("log --name=log-z0m0-0 --removed-from=.kiln/cluster.toml");
 }

@@ -9,6 +9,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use crate::directory::{ClusterDirectory, wait_until};
+use crate::storage::read_incomplete_output;
 
 const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 
@@ -61,12 +62,18 @@ pub fn extract_released_data(version: &str) -> ClusterDirectory {
 
 #[test]
 fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
-    check_released_data("0.1.0");
+    check_released_data("0.1.0", &["01a2f67907870000c7cf635186d3ac1d"]);
 }
 
 #[test]
 fn calls_of_release_0_2_0_open_whole_with_the_agents_audio() {
-    let directory = check_released_data("0.2.0");
+    let directory = check_released_data(
+        "0.2.0",
+        &[
+            "01a2f93aaf39000029655232372c54e9",
+            "01a2f93b815200000a1cf22c0ab86e0e",
+        ],
+    );
     assert!(
         directory
             .read_output("operators list")
@@ -74,7 +81,8 @@ fn calls_of_release_0_2_0_open_whole_with_the_agents_audio() {
     );
 }
 
-fn check_released_data(version: &str) -> ClusterDirectory {
+/// `later_call_ids` name the older parked payout's policy after its offer, and prove no approval.
+fn check_released_data(version: &str, later_call_ids: &[&str]) -> ClusterDirectory {
     let directory = extract_released_data(version);
     directory.read_output("cluster up --calls=4");
     wait_until(|| {
@@ -116,22 +124,11 @@ fn check_released_data(version: &str) -> ClusterDirectory {
         );
     }
 
-    let parked = directory.read_json("actions list");
+    let parked = directory.read_json("actions list --operator=lister");
     let parked = parked["actions"].as_array().unwrap();
     assert_eq!(parked.len(), 2);
-    // All four callers gave one policy number.
-    let reviews = String::from_iter(
-        (directory.read_json("calls list")["calls"]
-            .as_array()
-            .unwrap()
-            .iter())
-        .map(|call| format!(" --reviewed-call={}", call["id"].as_str().unwrap())),
-    );
-    for action in parked {
-        let id = action["id"].as_str().unwrap();
-        directory.read_output(&format!(
-            "actions resolve {id} --execute --note=confirmed --operator=test --verified-unapplied --reviewed-audio{reviews}"
-        ));
+    for (action, review_ids) in parked.iter().zip([later_call_ids, &[]]) {
+        execute_payout(&directory, action, review_ids);
     }
     let ledger = std::fs::read_to_string(
         directory
@@ -147,5 +144,58 @@ fn check_released_data(version: &str) -> ClusterDirectory {
         entry["request"]["operation"] == "pay_offer" && entry["event"]["applied"]["status"] == 200
     });
     assert_eq!(payments.count(), 3);
+    assert_downgrade_is_refused(&directory);
     directory
+}
+
+/// The execution must need a review of exactly `review_ids`.
+fn execute_payout(directory: &ClusterDirectory, action: &Value, review_ids: &[&str]) {
+    let mut command = format!(
+        "actions resolve {} --execute --note=confirmed --operator=test --verified-unapplied --reviewed-audio",
+        action["id"].as_str().unwrap()
+    );
+    if !review_ids.is_empty() {
+        let output = read_incomplete_output(directory, &command);
+        assert!(
+            output.contains(&format!("later calls {};", review_ids.join(", "))),
+            "{output}"
+        );
+        command += &format!(" --reviewed-call={}", review_ids.join(","));
+    }
+    assert_eq!(
+        directory.read_json(&command)["audit"][0]["operator"],
+        "test (command)"
+    );
+    let accesses = directory.read_output(&format!(
+        "operators audit --call={}",
+        action["call_id"].as_str().unwrap()
+    ));
+    for name in ["lister (command)", "test (command)"] {
+        assert!(accesses.contains(name), "{accesses}");
+    }
+}
+
+/// Both releases refuse a journal that has a batch of any format version but 2.
+fn assert_downgrade_is_refused(directory: &ClusterDirectory) {
+    directory.read_output("cluster down");
+    for zone in 0..3 {
+        let journal = directory
+            .0
+            .path()
+            .join(format!(".kiln/data/log-z{zone}m0-0"));
+        let has_newer_batch = (std::fs::read_dir(journal).unwrap())
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| path.extension().is_some_and(|name| name == "segment"))
+            .any(|path| {
+                let is_newer = |block: &[u8]| block[4..8] == *b"KILN" && block[8] > 2;
+                std::fs::read(path)
+                    .unwrap()
+                    .chunks_exact(4096)
+                    .any(is_newer)
+            });
+        assert!(
+            has_newer_batch,
+            "a released replica would open journal {zone}"
+        );
+    }
 }

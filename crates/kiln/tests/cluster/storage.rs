@@ -6,9 +6,11 @@ use std::process::Command;
 
 use kiln_archive::Archive;
 use kiln_cluster::ClusterConfig;
+use kiln_protocol::CallId;
 use rustix::process::{Signal, kill_process};
 
 use crate::directory::{ClusterDirectory, wait_until};
+use crate::operation::{read_status, set_log_groups};
 use crate::released_data::extract_released_data;
 
 fn get_archive_path(directory: &ClusterDirectory) -> PathBuf {
@@ -16,7 +18,7 @@ fn get_archive_path(directory: &ClusterDirectory) -> PathBuf {
 }
 
 /// Returns the output and the warnings of a command that must report an incomplete result.
-fn read_incomplete_output(directory: &ClusterDirectory, arguments: &str) -> String {
+pub fn read_incomplete_output(directory: &ClusterDirectory, arguments: &str) -> String {
     let output = directory.run_command(arguments);
     assert_eq!(
         output.status.code(),
@@ -44,7 +46,7 @@ fn restart_cluster(directory: &ClusterDirectory) {
     });
 }
 
-fn run_script(directory: &ClusterDirectory, script: &str) -> String {
+pub fn run_script(directory: &ClusterDirectory, script: &str) -> String {
     let output = Command::new("sh")
         .args(["-ec", script])
         .current_dir(directory.0.path())
@@ -238,4 +240,76 @@ fn nodes_of_a_new_shared_directory_start_with_its_id() {
         .unwrap() ^= 1;
     let status = cluster.fetch_status().unwrap();
     assert_eq!(Vec::from_iter(status.members.into_keys()), [""; 0]);
+}
+
+#[test]
+fn node_that_is_started_by_hand_gives_a_new_shared_directory_its_id() {
+    let directory = ClusterDirectory::new();
+    run_script(&directory, "mkdir shared; touch shared/kiln-archive");
+    let path = directory.0.path().join("shared");
+    let _ports = directory.write_config(&[&format!("archive.directory={}", path.display())]);
+    let mut node = directory.spawn_command("controller --name=controller-z0m0-0");
+    wait_until(|| read_status(&directory).1.contains("not ready"));
+    node.kill().unwrap();
+    node.wait().unwrap();
+    assert!(path.join("archive-id").exists());
+}
+
+#[test]
+fn call_of_a_removed_log_group_is_listed_and_is_archived_after_a_supervisor_crash() {
+    let directory = ClusterDirectory::new();
+    directory.read_output("cluster up --calls=40 --set=controller.call.resume_timeout_ms=600000");
+    set_log_groups(&directory, &[0, 1]);
+    directory.read_output("cluster reload");
+    wait_until(|| read_status(&directory).0);
+    let list_ids = || {
+        let calls = directory.read_json("calls list")["calls"]
+            .as_array()
+            .unwrap()
+            .clone();
+        Vec::<CallId>::from_iter(
+            calls
+                .iter()
+                .map(|call| call["id"].as_str().unwrap().parse().unwrap()),
+        )
+    };
+    let call_id = loop {
+        let call_ids = list_ids();
+        if let Some(&call_id) = call_ids.iter().find(|id| id.log_group() == 1) {
+            break call_id;
+        }
+        let mut caller = directory.spawn_command("call kiara");
+        wait_until(|| list_ids().len() > call_ids.len() || caller.try_wait().unwrap().is_some());
+        // The call stays open, and waits for its client.
+        caller.kill().unwrap();
+        caller.wait().unwrap();
+    };
+    set_log_groups(&directory, &[0]);
+    directory.read_output("cluster reload");
+    wait_until(|| {
+        run_script(
+            &directory,
+            "find .kiln/data/run -name 'log-*.toml' -size +0",
+        )
+        .lines()
+        .count()
+            == 3
+    });
+    assert!(list_ids().contains(&call_id));
+    let command = format!("calls show {call_id}");
+    assert_eq!(directory.read_json(&command)["state"], "live");
+
+    let path = directory.get_config_path();
+    let config = ClusterConfig::load(&path, &[]).unwrap();
+    kill_process(
+        kiln_cluster::find_supervisor(&config, None).unwrap(),
+        Signal::KILL,
+    )
+    .unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("resume_timeout_ms = 600000", "")).unwrap();
+    wait_until(|| directory.run_command("cluster up").status.success());
+    let archive = Archive::open(&config.load_archive_settings().unwrap()).unwrap();
+    wait_until(|| archive.has_manifest(call_id).unwrap());
+    wait_until(|| archive.list_active_groups().unwrap() == [0]);
 }

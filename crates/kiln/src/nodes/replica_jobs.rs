@@ -1,0 +1,121 @@
+//! The administrative jobs of a log replica, which do not depend on a console.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use kiln_admin::RestoreGuard;
+use kiln_archive::Archive;
+use kiln_cluster::{ClusterConfig, ClusterStatus, NodeKind};
+
+use super::NodeContext;
+use super::console::{load_settings, open_admin};
+
+/// A job waits this many times as long as its last run took, within its two limits.
+const IDLE_RATIO: u32 = 20;
+const MIN_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_INTERVAL: Duration = Duration::from_secs(60);
+const RETENTION_INTERVAL: Duration = Duration::from_secs(600);
+/// Longer than a console's restart.
+const CONSOLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Keeps a copy of the operators' decisions and of the access log on the replica's host. While no
+/// console runs, the replicas of the first group also repeat erasures and enforce retention.
+pub(super) fn spawn_jobs(NodeContext { config, spec }: &NodeContext) -> Result<()> {
+    let archive = Archive::open(&config.load_archive_settings()?)?;
+    let create_guard = || RestoreGuard::new(archive.clone(), &config.get_data_path(""));
+    let guard = create_guard();
+    spawn_job("safeguards", move || {
+        guard.inspect_unknown_archive()?;
+        Ok(guard.synchronize_decisions().map(drop)?)
+    })?;
+    let (guard, mut synchronized_day) = (create_guard(), None);
+    spawn_job("access_log", move || {
+        Ok(guard.synchronize_accesses(&mut synchronized_day)?)
+    })?;
+
+    let first_group = config
+        .file
+        .hosts
+        .iter()
+        .flat_map(|host| &host.log_groups)
+        .min();
+    if config.file.is_superseded
+        || first_group.is_none_or(|&group| spec.kind != NodeKind::Log { group })
+    {
+        return Ok(());
+    }
+    spawn_erasure_job(config.clone(), create_guard())?;
+    spawn_retention_job(config.clone())
+}
+
+fn spawn_erasure_job(config: ClusterConfig, guard: RestoreGuard) -> Result<()> {
+    let (mut is_console_absent, mut checked_ids) = (create_console_probe(&config), BTreeSet::new());
+    spawn_job("erasure", move || {
+        if is_console_absent() && guard.has_erasures()? {
+            let admin = open_admin(&config, load_settings(&config)?)?;
+            let result = admin.reapply_erasures(&mut checked_ids);
+            admin
+                .finish_erasures(kiln_net::read_unix_ms())
+                .and(result)?;
+        }
+        Ok(())
+    })
+}
+
+fn spawn_retention_job(config: ClusterConfig) -> Result<()> {
+    let settings = load_settings(&config)?;
+    if settings.retention_days.is_none() {
+        return Ok(());
+    }
+    let (mut is_console_absent, mut deadline) = (create_console_probe(&config), Instant::now());
+    spawn_job("retention", move || {
+        if is_console_absent() && Instant::now() >= deadline {
+            let result = open_admin(&config, settings.clone())?.enforce_retention();
+            if matches!(result, Ok(_) | Err(kiln_admin::Error::Damaged(_))) {
+                deadline = Instant::now() + RETENTION_INTERVAL;
+            }
+            result?;
+        }
+        Ok(())
+    })
+}
+
+/// The probe returns whether there is no console, or none has listened for [`CONSOLE_TIMEOUT`].
+fn create_console_probe(config: &ClusterConfig) -> impl FnMut() -> bool + use<> {
+    let consoles = Vec::from_iter(
+        config
+            .iter_nodes()
+            .filter(|node| node.kind == NodeKind::Console),
+    );
+    let mut seen_at = Instant::now();
+    move || {
+        let status = ClusterStatus::default();
+        if consoles
+            .iter()
+            .any(|node| status.get_ready_process_id(node).is_some())
+        {
+            seen_at = Instant::now();
+        }
+        consoles.is_empty() || seen_at.elapsed() >= CONSOLE_TIMEOUT
+    }
+}
+
+fn spawn_job(
+    name: &'static str,
+    mut job: impl FnMut() -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let thread = std::thread::Builder::new().name(name.to_owned());
+    thread.spawn(move || {
+        let mut has_failed = false;
+        loop {
+            let (start, result) = (Instant::now(), job());
+            if let (Err(error), false) = (&result, has_failed) {
+                tracing::info!(job = name, "job failed and will be retried: {error:#}");
+            }
+            has_failed = result.is_err();
+            std::thread::sleep((start.elapsed() * IDLE_RATIO).clamp(MIN_INTERVAL, MAX_INTERVAL));
+        }
+    })?;
+    Ok(())
+}
