@@ -16,7 +16,9 @@ use kiln_protocol::record::CloseReason;
 use kiln_protocol::record::record::Kind;
 
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records, list_actions};
-use crate::index::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
+use crate::index::{
+    ARGUMENT_LABEL, CallerNumber, LabelValue, NationalNumber, Term, hash_argument, list_terms,
+};
 use crate::masking::mask_labels;
 use crate::search::{build_id_bound, list_all_ids};
 use crate::{ActionQuery, Admin, CallListing, Error};
@@ -110,11 +112,14 @@ impl Admin {
         let Some(policy) = action.labels.get(POLICY_LABEL) else {
             return Ok(call_ids);
         };
-        let calls = self.find_later_calls(
-            action,
-            &[Term::Label(POLICY_LABEL, LabelValue(policy))],
-            snapshot,
-        )?;
+        let (mut calls, hash) = (BTreeSet::new(), hash_argument(policy));
+        for (key, value) in [(POLICY_LABEL, policy), (ARGUMENT_LABEL, &hash)] {
+            calls.extend(self.find_later_calls(
+                action,
+                &[Term::Label(key, LabelValue(value))],
+                snapshot,
+            )?);
+        }
         for call_id in calls {
             if logs.iter().all(|log| log.call_id != call_id) {
                 let result = self.concerns_only_another_subject(call_id, action);

@@ -13,6 +13,7 @@ mod erasure;
 mod error;
 mod index;
 mod later_calls;
+mod lost_release;
 mod masking;
 mod monitoring;
 mod operators;
@@ -130,10 +131,16 @@ impl Admin {
             .replace_document(collection, name, json.into())?)
     }
 
+    /// A restored call that has yet to be erased again reads as erased.
     fn read_log(&self, call_id: CallId) -> Result<CallLog, Error> {
-        self.reader
-            .read_call(call_id)?
-            .ok_or_else(|| Error::NotFound(format!("call {call_id}")))
+        let log = self.reader.read_call(call_id)?;
+        let mut log = log.ok_or_else(|| Error::NotFound(format!("call {call_id}")))?;
+        if log.erased_unix_ms.is_none() && self.restore_guard.is_erased(call_id) {
+            log.erased_unix_ms = Some(kiln_net::read_unix_ms());
+            log.records = tombstone::keep_payment_records(&log.records);
+            log.parts.clear();
+        }
+        Ok(log)
     }
 }
 

@@ -3,25 +3,12 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-
-const ROOT_USER_ID: u32 = 0;
 
 /// Gives `path` to the owner of its directory, if root has created it.
 pub(crate) fn inherit_owner(path: &Path) -> io::Result<()> {
-    let (own, parent) = (
-        fs::symlink_metadata(path)?,
-        fs::metadata(path.with_file_name("."))?,
-    );
-    // A hard link may lead to any of root's files.
-    if own.uid() == ROOT_USER_ID
-        && parent.uid() != ROOT_USER_ID
-        && (own.is_dir() || own.nlink() == 1)
-    {
-        lchown(path, Some(parent.uid()), Some(parent.gid()))?;
-    }
-    Ok(())
+    kiln_archive::copy_owner(&path.with_file_name("."), path)
 }
 
 /// Durably creates `path` and its missing ancestors, readable only by the owner of the first that exists.

@@ -102,7 +102,12 @@ impl Admin {
     ) -> Result<ActionDetail, Error> {
         resolution.validate()?;
         self.reapply_decisions()?;
-        let action = self.read_parked_action(action_id)?;
+        let mut action = self.read_parked_action(action_id)?;
+        if (action.state, resolution.decision) == (ActionState::Parked, Decision::Execute)
+            && self.dismiss_lost_release(&action, resolution)?
+        {
+            action = self.read_parked_action(action_id)?;
+        }
         // A cached listing could omit a call that has just begun.
         *self.live_calls.lock() = None;
         let snapshot = (resolution.decision == Decision::Execute && action.needs_consent())
@@ -409,12 +414,7 @@ impl Admin {
         let mut append = action.release.clone();
         append.entry.set_kind(kind);
         append.entry.result = result;
-        append.entry.operator = Some(Operator {
-            name: resolution.operator.clone(),
-            note: resolution.note.clone(),
-            unix_ms: kiln_net::read_unix_ms(),
-            is_verified_unapplied: resolution.is_verified_unapplied,
-        });
+        append.entry.operator = Some(resolution.build_operator());
         if kind == EntryKind::Dismissal {
             append.known_length = action.sequence_length;
         }
@@ -436,6 +436,15 @@ impl Admin {
 }
 
 impl Resolution {
+    pub(crate) fn build_operator(&self) -> Operator {
+        Operator {
+            name: self.operator.clone(),
+            note: self.note.clone(),
+            unix_ms: kiln_net::read_unix_ms(),
+            is_verified_unapplied: self.is_verified_unapplied,
+        }
+    }
+
     fn validate(&self) -> Result<(), Error> {
         if self.operator.trim().is_empty() {
             return Err(Error::InvalidRequest("`operator` is empty".to_owned()));
@@ -449,7 +458,7 @@ impl Resolution {
     }
 }
 
-fn build_conflict(action: &ActionDetail, cause: impl std::fmt::Display) -> Error {
+pub(crate) fn build_conflict(action: &ActionDetail, cause: impl std::fmt::Display) -> Error {
     Error::Conflict(format!(
         "the decision on action {} had no effect: {cause}",
         action.id

@@ -9,6 +9,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::sync::OnceLock;
 
 use kiln_archive::{Archive, Marker, RestoreLoss};
 use kiln_protocol::sequence::Append;
@@ -40,6 +41,7 @@ type Cursors = BTreeMap<String, (u64, u64)>;
 pub struct RestoreGuard {
     pub(crate) archive: Archive,
     directory: PathBuf,
+    archive_id: OnceLock<u64>,
 }
 
 /// The names of the documents that the archive and this host both hold.
@@ -73,7 +75,11 @@ impl RestoreGuard {
     /// Keeps the copies in a subdirectory of `data_directory`.
     pub fn new(archive: Archive, data_directory: &Path) -> Self {
         let directory = data_directory.join(COLLECTION);
-        Self { archive, directory }
+        Self {
+            archive,
+            directory,
+            archive_id: OnceLock::new(),
+        }
     }
 
     /// Returns whether the erasure of any call was requested.
@@ -81,6 +87,12 @@ impl RestoreGuard {
         let names = list_file_names(&self.get_directory()?)?;
         Ok(names.iter().any(|name| name.starts_with(ERASURE))
             || !self.archive.list_marked_calls(Marker::Erasing)?.is_empty())
+    }
+
+    /// Returns whether this host knows of the call's erasure, which a restore may have undone.
+    pub(crate) fn is_erased(&self, call_id: CallId) -> bool {
+        (self.get_directory())
+            .is_ok_and(|directory| directory.join(format!("{ERASURE}{call_id}")).exists())
     }
 
     pub(crate) fn record_revocation(&self, token_hash: &str) -> Result<(), Error> {
@@ -270,7 +282,13 @@ impl RestoreGuard {
 
     /// Each archive has its own subdirectory.
     pub(crate) fn get_directory(&self) -> Result<PathBuf, Error> {
-        Ok((self.directory).join(format!("{:016x}", self.archive.read_id()?)))
+        let id = self
+            .archive_id
+            .get()
+            .copied()
+            .map_or_else(|| self.archive.read_id(), Ok)?;
+        self.archive_id.get_or_init(|| id);
+        Ok(self.directory.join(format!("{id:016x}")))
     }
 
     fn create_directory(&self) -> Result<PathBuf, Error> {

@@ -188,6 +188,15 @@ impl Admin {
                     .is_none_or(|code| code == country_code)
             });
         }
+        // A restored call may have yet to be erased again.
+        list.calls.retain_mut(|call| {
+            let is_erased = self.restore_guard.is_erased(call.id);
+            if is_erased {
+                (call.state, call.caller, call.labels) =
+                    (CallState::Erased, String::new(), BTreeMap::new());
+            }
+            !is_erased || terms.is_empty()
+        });
         self.clear_resolved_flags(&mut list.calls);
         Ok(list)
     }

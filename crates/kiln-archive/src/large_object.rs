@@ -12,6 +12,7 @@ use object_store::path::Path;
 use tempfile::TempPath;
 
 use crate::directory_sync::sync_directory;
+use crate::ownership::assign_archive_owner;
 use crate::{Archive, Error};
 
 /// Holds the packs that are being written, and recycled ones.
@@ -48,6 +49,7 @@ impl Archive {
         let mut options = File::options();
         options.write(true).create(true).mode(0o600);
         write_bulk_file(&options.open(&staged)?, write_content)?;
+        assign_archive_owner(directory, &staged)?;
         let target = directory.join(path.as_ref());
         let parent = target.parent().unwrap_or(directory);
         create_subdirectories(directory, parent)?;
@@ -95,6 +97,7 @@ impl Archive {
         let cutoff = SystemTime::now() - crate::MAX_WRITE_DURATION;
         self.check_identity()?;
         create_subdirectories(directory, &directory.join(STAGING_PATH))?;
+        assign_archive_owner(directory, &directory.join(STAGING_PATH))?;
         for entry in fs::read_dir(directory.join(STAGING_PATH))? {
             let entry = entry?;
             // Another process may rename or remove the file at any time.

@@ -314,6 +314,7 @@ impl Archive {
         };
         let lock = || durable_directories.lock().expect("no holder panics");
         let path = root.join(path.as_ref());
+        crate::ownership::assign_archive_owner(root, &path)?;
         let directories = path.ancestors().skip(1).take_while(|path| path != root);
         for (directory, parent) in directories.zip(path.ancestors().skip(2)) {
             if !lock().contains(directory) {

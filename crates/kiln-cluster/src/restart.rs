@@ -41,7 +41,7 @@ impl Cluster {
             .map(compute_digest)
             .collect::<Result<_>>()?;
         nodes.retain(|node| {
-            let expected = StartupSettings::new(node, digests[&node.kind].clone());
+            let expected = StartupSettings::new(&self.config, node, digests[&node.kind].clone());
             // The supervisor restarts the console at every reload.
             node.kind != NodeKind::Console
                 && self.is_running(node)

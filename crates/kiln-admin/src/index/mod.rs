@@ -11,13 +11,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use kiln_archive::{Archive, CallSummary, Manifest, Marker};
+use kiln_archive::{Archive, CallSummary, Manifest, Marker, ReplacedLabel};
 use kiln_protocol::{CallId, Message};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, params};
 
 pub(crate) use self::deliveries::StreamPositions;
-pub(crate) use self::terms::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
+pub(crate) use self::terms::{
+    ARGUMENT_LABEL, CallerNumber, LabelValue, NationalNumber, Term, hash_argument, list_terms,
+};
 use crate::masking::mask_summary;
 use crate::private_files::{create_private_directory, inherit_owner};
 use crate::{CallListing, CallState, Error};
@@ -215,6 +217,14 @@ impl From<Manifest> for Entry {
     fn from(manifest: Manifest) -> Self {
         let mut summary = CallSummary::from_records(&manifest.records);
         mask_summary(&mut summary);
+        if summary.has_parked_action {
+            for value in terms::list_argument_hashes(&manifest) {
+                summary.replaced_labels.push(ReplacedLabel {
+                    key: ARGUMENT_LABEL.into(),
+                    value,
+                });
+            }
+        }
         Self {
             call_id: manifest.call_id,
             frame_count: manifest.frame_count,

@@ -393,3 +393,20 @@ fn approval_needs_a_review_unless_the_caller_ended_the_call() {
         assert!(error.to_string().contains("reviewed the audio"), "{error}");
     }
 }
+
+#[test]
+fn call_whose_lookup_of_the_policy_got_no_answer_needs_a_review() {
+    let (fixture, admin) = create_admin(&[]);
+    let [id, other_id] = [(1, "4821930775"), (2, "4821930000")].map(|(claim, policy)| {
+        let mut call = ConsentCall::new(claim, 60, 900)
+            .set_policy(policy)
+            .say_turns(&["yes"]);
+        call.finish_call(&fixture, ActionStatus::Parked)
+    });
+    let mut redial = ConsentCall::new(3, 30, 900);
+    redial.action.arguments = r#"{"policy_number":"4821930775"}"#.into();
+    let mut redial = redial.remove_consent();
+    redial.finish_call(&fixture, ActionStatus::Parked);
+    assert_eq!(execute_batch(&admin).succeeded, [other_id]);
+    assert_not_executed(&admin, &id, &redial.id.to_string());
+}

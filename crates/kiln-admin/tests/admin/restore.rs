@@ -548,3 +548,76 @@ fn host_that_notices_a_restore_late_does_not_date_it_again() {
         ActionState::Succeeded
     );
 }
+
+#[test]
+fn restored_call_reads_as_erased_before_it_is_erased_again() {
+    let calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    let (fixture, admin) = create_admin(&calls);
+    fixture.create_backup();
+    admin.erase_call(calls[0].id).unwrap();
+    fixture.restore_backup(false);
+    let list = admin.search_calls(&CallQuery::default()).unwrap();
+    let json = serde_json::json!([admin.read_call(calls[0].id).unwrap(), list]).to_string();
+    assert!(!json.contains(&calls[0].caller), "{json}");
+    assert!(admin.export_recording(calls[0].id).is_err());
+}
+
+#[test]
+fn release_of_a_lost_call_is_dismissed_once_an_operator_has_verified_it() {
+    let (fixture, admin) = create_admin(&[]);
+    let lost = crate::consent_call::ConsentCall::new(1, 90, 900);
+    lost.append_entries(&fixture, &[kiln_protocol::sequence::EntryKind::Release]);
+    let (_, id) = park_approval(&fixture, 1);
+    let execute_action = |is_verified: bool, call_ids: &[CallId]| {
+        let json = serde_json::json!({
+            "decision": "execute", "operator": "test",
+            "is_verified_unapplied": is_verified, "reviewed_call_ids": call_ids,
+        });
+        admin.resolve_action(
+            &id,
+            &serde_json::from_value(json).unwrap(),
+            &build_toolbox(),
+        )
+    };
+    for result in [execute_action(true, &[]), execute_action(false, &[lost.id])] {
+        assert!(
+            result
+                .unwrap_err()
+                .to_string()
+                .contains(&lost.id.to_string())
+        );
+    }
+    assert_eq!(
+        execute_action(true, &[lost.id]).unwrap().state,
+        ActionState::Succeeded
+    );
+}
+
+#[test]
+fn objects_that_root_writes_belong_to_the_archives_owner() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    let (fixture, admin) = create_admin(&calls);
+    let root = fixture.root.path().join("archive");
+    let list_paths = || {
+        let files = list_files(&root);
+        let paths = files.iter().flat_map(|path| path.ancestors());
+        BTreeSet::from_iter(
+            paths
+                .filter(|path| path.starts_with(&root))
+                .map(Path::to_owned),
+        )
+    };
+    let get_owner = |path: &Path| path.metadata().unwrap().uid();
+    if get_owner(&root) == 0 {
+        list_paths()
+            .iter()
+            .for_each(|path| chown(path, Some(1000), Some(1000)).unwrap());
+    }
+    admin
+        .erase_with_audit(&kiln_admin::ErasureTarget::CallId(calls[0].id), "root")
+        .unwrap();
+    for path in list_paths() {
+        assert_eq!(get_owner(&path), get_owner(&root), "{path:?}");
+    }
+}

@@ -19,15 +19,31 @@ pub(crate) struct StartupSettings {
     host_address: String,
     /// `None` for a worker.
     pub listen_address: Option<SocketAddr>,
+    /// A worker's index and the number of its stage's workers in its zone, which select its controllers.
+    worker_subset: Option<[u32; 2]>,
 }
 
 impl StartupSettings {
     /// `digest` is the startup digest of the node's kind.
-    pub fn new(node: &NodeSpec, digest: String) -> Self {
+    pub fn new(config: &ClusterConfig, node: &NodeSpec, digest: String) -> Self {
         let has_listener = !matches!(node.kind, NodeKind::Worker { .. });
         Self {
             digest,
             zone: node.zone,
+            worker_subset: match node.kind {
+                NodeKind::Worker { stage } => {
+                    let hosts = config
+                        .file
+                        .hosts
+                        .iter()
+                        .filter(|host| host.zone == node.zone);
+                    Some([
+                        node.index_in_zone,
+                        hosts.filter_map(|host| host.workers.get(&stage)).sum(),
+                    ])
+                }
+                _ => None,
+            },
             host_address: if has_listener {
                 node.host_address.clone()
             } else {
@@ -95,7 +111,7 @@ impl ClusterConfig {
 
     /// Records the settings that `node` starts with, for `kiln cluster reload`.
     pub fn save_startup_settings(&self, node: &NodeSpec) -> Result<()> {
-        let settings = StartupSettings::new(node, self.compute_startup_digest(node.kind)?);
+        let settings = StartupSettings::new(self, node, self.compute_startup_digest(node.kind)?);
         let path = self.get_data_path(&format!("run/{}.settings", node.name));
         Ok(std::fs::write(path, toml::to_string(&settings)?)?)
     }

@@ -332,3 +332,33 @@ fn removed_log_replica_that_is_retired_counts_as_drained() {
     );
     directory.read_output("log --name=log-z0m0-0 --removed-from=.kiln/cluster.toml");
 }
+
+#[test]
+fn removal_of_a_worker_outdates_the_others_of_its_stage_and_zone() {
+    let directory = ClusterDirectory::new();
+    let _ports = directory.write_config(&[]);
+    let load_cluster = |worker_count| {
+        edit_file(&directory, |file| {
+            (find_host(file, "z0m0").workers).insert(kiln_protocol::node::Stage::Tts, worker_count);
+        });
+        kiln_cluster::Cluster::load(&directory.get_config_path()).unwrap()
+    };
+    let cluster = load_cluster(2);
+    cluster.config.create_data_directories().unwrap();
+    for node in &cluster.nodes {
+        cluster.config.save_startup_settings(node).unwrap();
+        std::fs::write(
+            cluster
+                .config
+                .get_data_path(&format!("run/{}.pid", node.name)),
+            "",
+        )
+        .unwrap();
+    }
+    let cluster = load_cluster(1);
+    let nodes = cluster.list_outdated_nodes(None).unwrap();
+    assert_eq!(
+        Vec::from_iter(nodes.iter().map(|node| &node.name)),
+        ["tts-z0m0-0"]
+    );
+}

@@ -32,3 +32,20 @@ fn settings_that_would_fail_at_their_first_use_are_refused() {
         );
     }
 }
+
+#[test]
+fn twilio_settings_are_checked_for_the_gateways_address() {
+    let directory = ClusterDirectory::new();
+    let text = include_str!("../../../../deploy/cluster.toml");
+    let write_file =
+        |name: &str, text: &str| std::fs::write(directory.0.path().join(name), text).unwrap();
+    write_file("cluster.toml", text);
+    write_file("token", "secret");
+    directory.read_output("cluster certificates --config cluster.toml tls");
+    let section = "[gateway.twilio]\nauth_token_file = 'token'\naccount_sid = 'AC1'";
+    for (setting, is_valid) in [("public_url = 'https://a.example'", true), ("", false)] {
+        write_file("cluster.toml", &format!("{text}\n{section}\n{setting}"));
+        let output = directory.run_command("cluster check --config cluster.toml");
+        assert_eq!(output.status.success(), is_valid, "{output:?}");
+    }
+}
