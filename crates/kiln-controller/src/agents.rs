@@ -146,7 +146,7 @@ impl Agents {
         request
     }
 
-    /// Starts to synthesize the prompts that new workers have declared.
+    /// Starts to synthesize the prompts that new workers have declared, or whose `tts` worker has left.
     pub fn advance_synthesis(&mut self, scheduler: &mut Scheduler, now: Timestamp) {
         while let Some((name, texts)) = scheduler.poll_declared_prompts() {
             let index = self.get_agent(&name).index as usize;
@@ -154,7 +154,9 @@ impl Agents {
             agent.needs_synthesis |= agent.texts.as_ref() != Some(&texts);
             agent.texts = Some(texts);
         }
+        let is_outdated = scheduler.prompt_sources.poll_outdated(now);
         for (index, agent) in self.agents.iter_mut().enumerate() {
+            agent.needs_synthesis |= is_outdated;
             if let (true, None, Some(texts)) =
                 (agent.needs_synthesis, &agent.synthesis, &agent.texts)
             {

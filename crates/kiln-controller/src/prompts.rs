@@ -6,7 +6,8 @@ use kiln_call::policy::Lexicon;
 use kiln_call::{Prompt, PromptKind, Prompts};
 use kiln_protocol::frame::parse_packed;
 use kiln_protocol::worker::{Request, Response, TtsRequest, request, response};
-use kiln_protocol::{Audio, Timestamp};
+use kiln_protocol::{Audio, ConnectionId, Timestamp};
+use rustc_hash::FxHashSet;
 
 use crate::scheduler::{Scheduler, Urgency};
 
@@ -14,6 +15,33 @@ use crate::scheduler::{Scheduler, Urgency};
 pub(crate) const PROMPT_CALL_INDEX: usize = usize::MAX;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Lets the worker's replacement start, and merges the restarts of several workers.
+const RENEWAL_DELAY: Duration = Duration::from_secs(5);
+
+/// The `tts` workers that have synthesized prompts. The replacement of one may have another voice.
+#[derive(Default)]
+pub(crate) struct PromptSources {
+    connections: FxHashSet<ConnectionId>,
+    outdated_at: Option<Timestamp>,
+}
+
+impl PromptSources {
+    pub fn add_source(&mut self, connection: ConnectionId) {
+        self.connections.insert(connection);
+    }
+
+    pub fn handle_disconnected(&mut self, connection: ConnectionId, now: Timestamp) {
+        if self.connections.remove(&connection) {
+            self.outdated_at.get_or_insert(now + RENEWAL_DELAY);
+        }
+    }
+
+    /// Returns `true` once when the prompts are due to be synthesized again.
+    pub fn poll_outdated(&mut self, now: Timestamp) -> bool {
+        self.outdated_at.take_if(|time| *time <= now).is_some()
+    }
+}
 
 #[derive(Default)]
 struct PartialPrompt {

@@ -82,6 +82,7 @@ pub(crate) struct Scheduler {
     /// One for each stage, and then those of the named agents.
     pools: Vec<Pool>,
     /// The agent's name and prompts of each new `reasoning` worker.
+    pub prompt_sources: crate::prompts::PromptSources,
     declared_prompts: VecDeque<(String, kiln_agent::Prompts)>,
 
     connections: FxHashMap<ConnectionId, WorkerConnection>,
@@ -107,6 +108,7 @@ impl Scheduler {
             dispatch_count: rng.random::<u32>().into(),
             rng,
             pools: pools.into(),
+            prompt_sources: Default::default(),
             declared_prompts: VecDeque::new(),
             connections: FxHashMap::default(),
             jobs: Slab::new(),
@@ -283,6 +285,7 @@ impl Scheduler {
         {
             self.handle_worker_loss(pool_index, index, now);
             self.pools[pool_index].remove_worker(index);
+            self.prompt_sources.handle_disconnected(connection, now);
         }
     }
 

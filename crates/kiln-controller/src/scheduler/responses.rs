@@ -69,6 +69,9 @@ impl Scheduler {
         }
         if let response::Kind::Chunk(chunk) = &kind {
             job.audio_bytes += chunk.audio.len();
+            if job.call_index == crate::prompts::PROMPT_CALL_INDEX {
+                self.prompt_sources.add_source(connection);
+            }
         }
         let (is_finished, is_pure) = (job.is_finished_by(&kind), job.is_pure());
         if job.state != JobState::Responding {

@@ -195,3 +195,43 @@ fn tool_retry_changes_its_worker_but_not_its_version() {
     fixture.disconnect_worker(REMOTE_WORKER);
     assert_eq!([(); 2].map(|()| retry_request(&mut fixture)), [0, 0]);
 }
+
+#[test]
+fn prompts_are_synthesized_again_once_their_worker_has_left() {
+    let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+    let texts = kiln_agent::Prompts::with_greeting("Hello.");
+    let mut agents = crate::agents::Agents::new(Default::default(), &texts);
+    let mut prompts = kiln_call::Prompts::default();
+    // The samples of a worker's audio are its number.
+    let mut find_greeting_worker = |fixture: &mut Fixture| {
+        for _ in 0..1_000 {
+            agents.advance_synthesis(&mut fixture.scheduler, fixture.now);
+            fixture.advance_time(10);
+            while let Some(received) = fixture.requests.pop_front() {
+                let Some(request::Kind::Tts(tts)) = &received.request.kind else {
+                    panic!("expected a tts request");
+                };
+                let word_count = tts.text.split(' ').count();
+                let chunk = AudioChunk {
+                    word_frame_counts: vec![1; word_count],
+                    audio: vec![received.worker as u8; 160 * word_count].into(),
+                    is_last: true,
+                };
+                fixture.send_response(&received, response::Kind::Chunk(chunk));
+            }
+            while let Some(result) = fixture.scheduler.poll_response() {
+                agents.handle_prompt_response(
+                    result.response,
+                    &mut prompts,
+                    &mut fixture.scheduler,
+                    fixture.now,
+                );
+            }
+        }
+        prompts.get_prompt(kiln_call::PromptKind::Greeting).audio[0][0]
+    };
+    assert_eq!(find_greeting_worker(&mut fixture), 0);
+    fixture.connect_worker(1);
+    fixture.disconnect_worker(0);
+    assert_eq!(find_greeting_worker(&mut fixture), 1);
+}
