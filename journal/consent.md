@@ -100,3 +100,7 @@ there. With fewer [repeats](turn-policy.md), 4,000 calls went from 950 of 1,033 
 One independent run reported this pair of statuses, and reruns of its seed did not. A unit test produces it: the claim has
 an old refusal, and the caller is speaking when the sequence is read, so the refusal might follow the answer. No answer
 can approve before the terms have played, so a read before then now counts as preceding it.
+
+Real processes confirm that cause. After a refusal, five redials each made a noise as the offer began, with 150 ms for each S3 request, and approved. On 0.2.0 all
+five were withdrawn, parked and closed to the operator, which is what the check reports. They were paid without the noise, and on the fixed code with it.
+The test is `old_refusal_does_not_block_an_approval_after_speech_before_the_terms`.

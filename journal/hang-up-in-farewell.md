@@ -18,7 +18,7 @@ Only endings in consecutive turns count.
 
 The fourth in a row still does not wait: `known_issue_fourth_farewell_in_a_row_plays_in_full`. A recording
 never leaves time for a farewell, and `recording_that_repeats_for_ever_is_disconnected` requires the hang-up
-by its seventh repetition.
+by its seventh repetition. A limit of four also meets that, but only moves the defect to the fifth farewell, so it was not kept.
 
 ## Tests
 

@@ -555,3 +555,24 @@ fn refusal_stops_an_unsent_action_whose_release_is_already_stored() {
         }
     }
 }
+
+/// The call ends before its request is stored, so nothing orders that after the refusal.
+#[test]
+#[should_panic(expected = "an old refusal blocks the operator")]
+fn known_issue_old_refusal_does_not_block_an_approval_that_is_parked_in_an_outage() {
+    let first = start_call();
+    refuse_on_redial(&first);
+    let mut redial = start_redial(&start_redial(&first));
+    redial.host.refusal_age_ms = Some(3_600_000);
+    redial.host.archive.is_unavailable = true;
+    redial.take_turn("payout");
+    redial.take_turn("yes");
+    redial.hang_up(1_000);
+    redial.host.archive.is_unavailable = false;
+    assert_eq!(redial.close_call(CloseReason::CallerHungUp), [Parked]);
+    assert!(
+        (redial.iter_records())
+            .any(|kind| matches!(kind, Kind::SequenceRead(read) if read.length > 0)),
+        "an old refusal blocks the operator"
+    );
+}
