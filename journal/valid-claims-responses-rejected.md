@@ -8,6 +8,6 @@
 
 **Fix.** Validation converts whole floats below 2^53, and accepts any `claim_id` of up to 255 bytes without control characters.
 
-**Cost.** None. A reference beyond 64 bits still parks its payout for an operator, since the JSON parser rounds it: `known_issue_reference_beyond_64_bits_is_accepted`.
+**Cost.** None. The JSON parser rounds a reference beyond 64 bits, so its digits are read from the body's text: `reference_beyond_64_bits_keeps_its_digits`. That changes the type of `Payment::reference`.
 
 **Test.** `whole_floats_and_any_claim_id_are_valid`.

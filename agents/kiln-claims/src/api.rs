@@ -234,7 +234,32 @@ pub struct Payment {
     /// The offer's amount.
     pub amount: u64,
     /// The reference that the agent reads to the caller.
-    pub reference: u64,
+    pub reference: PaymentReference,
+}
+
+/// A whole number of any length.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum PaymentReference {
+    /// It fits in 64 bits.
+    Number(u64),
+    /// The decimal digits of one that a JSON parser would round.
+    Digits(String),
+}
+
+impl std::fmt::Display for PaymentReference {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Number(number) => number.fmt(formatter),
+            Self::Digits(digits) => digits.fmt(formatter),
+        }
+    }
+}
+
+impl PartialEq<PaymentReference> for u64 {
+    fn eq(&self, other: &PaymentReference) -> bool {
+        *other == PaymentReference::Number(*self)
+    }
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {

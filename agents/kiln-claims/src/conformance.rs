@@ -16,7 +16,7 @@ use crate::api::{
     PolicyStatus, Request, Response,
 };
 use crate::tools::RESPONSE_TIMEOUT;
-use crate::validation::{parse_response, validate_body};
+use crate::validation::{parse_body, parse_response, validate_body};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Long enough to deliver a request on an open connection, and shorter than a typical payout.
@@ -238,7 +238,7 @@ impl Checker<'_> {
     async fn fetch_result<T: DeserializeOwned>(&self, request: &Request) -> Result<T, String> {
         let Response { status, body } = self.fetch_response(request).await?;
         let result = match status {
-            200 | 201 => validate_body(request, &serde_json::from_str(&body).unwrap_or_default()),
+            200 | 201 => validate_body(request, &parse_body(&body)),
             _ => Err("expected status 200"),
         };
         let result = result.map_err(|defect| {

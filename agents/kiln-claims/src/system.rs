@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::api::{
     Claim, ClaimQuery, Cover, LedgerEntry, LedgerEvent, NewClaim, Note, Offer, Operation, Payment,
-    Policy, PolicyQuery, PolicyStatus, Request, Response,
+    PaymentReference, Policy, PolicyQuery, PolicyStatus, Request, Response,
 };
 use crate::language::loss::summarize_loss;
 
@@ -339,7 +339,8 @@ impl ClaimsSystem {
                         body: body.to_string(),
                     });
                 }
-                let reference = FIRST_PAYMENT_REFERENCE + self.payment_count;
+                let reference =
+                    PaymentReference::Number(FIRST_PAYMENT_REFERENCE + self.payment_count);
                 serde_json::to_string(&Payment {
                     offer_id: offer.offer_id,
                     amount: offer.amount,

@@ -1,7 +1,10 @@
 //! Validates the claims system's responses. The agent reads only bodies that passed here.
 
+use std::collections::BTreeMap;
+
 use kiln_agent::ToolOutcome;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use crate::api::{
@@ -9,12 +12,14 @@ use crate::api::{
     PolicyQuery, Request, Response,
 };
 
+const MAX_REFERENCE_DIGITS: usize = 255;
+
 /// Why a body is invalid. It never quotes the body, which may hold personal data.
 type Defect = &'static str;
 
 /// Converts the claims system's `response` to `request` into the attempt's outcome.
 pub fn parse_response(request: &Request, response: &Response) -> ToolOutcome {
-    let body: Value = serde_json::from_str(&response.body).unwrap_or_default();
+    let body = parse_body(&response.body);
     let is_payout = request.operation == Operation::PayOffer;
     let defect = match response.status {
         200 | 201 if is_payout && body["status"] == "pending" => return ToolOutcome::Retry,
@@ -50,6 +55,32 @@ pub fn parse_response(request: &Request, response: &Response) -> ToolOutcome {
         }
         _ => ToolOutcome::NeedsOperator,
     }
+}
+
+/// Returns null if `text` is not JSON.
+pub(crate) fn parse_body(text: &str) -> Value {
+    let mut body = serde_json::from_str(text).unwrap_or_default();
+    restore_references(&mut body, text);
+    body
+}
+
+/// Replaces each `reference` in `value` that the parser may have rounded with its digits in `text`.
+fn restore_references(value: &mut Value, text: &str) -> Option<()> {
+    if !value["reference"].is_f64() && !value["payment"]["reference"].is_f64() {
+        return None;
+    }
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(text).ok()?;
+    if value["payment"].is_object() {
+        return restore_references(&mut value["payment"], fields.get("payment")?.get());
+    }
+    let literal = fields.get("reference")?.get();
+    let digits = match literal.split_once('.') {
+        _ if literal.contains(['e', 'E']) => value["reference"].as_f64()?.to_string(),
+        Some((whole, fraction)) if fraction.trim_matches('0').is_empty() => whole.into(),
+        _ => literal.into(),
+    };
+    value["reference"] = digits.parse::<u64>().map_or(digits.into(), Value::from);
+    Some(())
 }
 
 fn is_rejection_definite(request: &Request, body: &Value) -> bool {
@@ -186,6 +217,14 @@ fn validate_payment(body: &Value) -> Result<Payment, Defect> {
         body["status"].is_null() || body["status"] == "paid",
         "the payment's `status` is not \"paid\"",
     )?;
+    let is_number = |text: &str| {
+        (1..=MAX_REFERENCE_DIGITS).contains(&text.len())
+            && text.bytes().all(|byte| byte.is_ascii_digit())
+    };
+    require(
+        body["reference"].as_str().is_none_or(is_number),
+        "`reference` is not a whole number",
+    )?;
     parse_value(body)
 }
 
@@ -274,15 +313,33 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the payment is unconfirmed")]
-    fn known_issue_reference_beyond_64_bits_is_accepted() {
-        let offer = json!({"offer_id": "o-1", "amount": 2400});
-        let payment = merge_fields(offer.clone(), json!({"reference": 2e19}));
-        let outcome = parse_exchange(Operation::PayOffer, offer, 200, payment);
-        assert!(
-            matches!(outcome, ToolOutcome::Succeeded(_)),
-            "the payment is unconfirmed"
-        );
+    fn reference_beyond_64_bits_keeps_its_digits() {
+        for (literal, expected) in [
+            ("2e19", "20000000000000000000"),
+            ("123456789012345678901234567", "123456789012345678901234567"),
+            ("9007199254740993.0", "9007199254740993"),
+        ] {
+            let payment = format!(r#"{{"offer_id":"o","amount":5,"reference":{literal}}}"#);
+            let claim = format!(
+                r#"{{"claim_id":"c","policy_number":"1","cover":{{"cover_limit":1,"excess":1}},"payment":{payment}}}"#
+            );
+            for (operation, body) in [
+                (Operation::PayOffer, payment),
+                (Operation::LookUpClaim, claim),
+            ] {
+                let request = Request {
+                    operation,
+                    idempotency_key: "key".into(),
+                    call_id: String::new(),
+                    body: json!({"offer_id": "o", "amount": 5, "claim_id": "c"}).to_string(),
+                };
+                let outcome = parse_response(&request, &Response { status: 200, body });
+                assert!(
+                    matches!(&outcome, ToolOutcome::Succeeded(result) if result.contains(expected)),
+                    "{outcome:?}"
+                );
+            }
+        }
     }
 
     #[test]

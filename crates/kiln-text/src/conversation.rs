@@ -170,7 +170,8 @@ impl Conversation {
         self.play_text(self.agent.get_prompts().greeting.clone(), true);
     }
 
-    async fn answer_turn(&mut self, trigger: Trigger, transcript: &str) -> Result<()> {
+    async fn answer_turn(&mut self, trigger: Trigger, text: &str) -> Result<()> {
+        let transcript = text.trim_end_matches('?');
         self.events.push(Event::Caller(transcript.into()));
         let backchannels = &self.agent.get_prompts().word_lists.backchannels;
         if transcript
@@ -182,7 +183,7 @@ impl Conversation {
         let Some(mut request) = self.call.request.take() else {
             return self.run_steps(trigger, transcript).await;
         };
-        request.turns.push(transcript.into());
+        request.turns.push(text.into());
         let turns: Vec<&str> = request.turns.iter().map(String::as_str).collect();
         match decide_text(&request.script, &turns) {
             Verdict::Approved => {

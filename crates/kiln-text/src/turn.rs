@@ -7,7 +7,7 @@ use anyhow::{Context, Error, Result, bail, ensure};
 /// What the caller does.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Turn {
-    /// Says this transcript, after any hold has ended.
+    /// Says this transcript, after any hold has ended. A final `?` keeps it from approving, and does not reach the agent.
     Speech(String),
     /// `[key 1]`: presses these keys, separated by spaces.
     Keys(String),
@@ -29,7 +29,12 @@ impl FromStr for Turn {
                 !words.is_empty(),
                 "the turn {text:?} has no words; write [silence] instead"
             );
-            return Ok(Self::Speech(words.join(" ")));
+            let mark = if text.contains(['?', '¿', '？', '؟']) {
+                "?"
+            } else {
+                ""
+            };
+            return Ok(Self::Speech(words.join(" ") + mark));
         };
         let (directive, rest) = rest
             .split_once(']')

@@ -88,9 +88,10 @@ impl Step<'_> {
                 return true;
             }
             Confirmation::Loss(description) if is_yes => {
+                self.remove_detail(description);
                 self.state.description.clone_from(description)
             }
-            Confirmation::SeparateLoss if is_yes => self.apply_separate_loss(None),
+            Confirmation::SeparateLoss if is_yes => self.apply_separate_loss(None, true),
             Confirmation::Transfer if is_yes => self.closing = Closing::End(Ending::Transfer),
             Confirmation::EarlierPayout => {
                 self.remark = "Thank you.".into();

@@ -73,8 +73,15 @@ impl Step<'_> {
         let is_answer = !self.input.has_gap
             && self.input.has_heard_before_turn(&question)
             && !follows_fixed_prompt(self.input);
-        let needs_person = utterance.words == ["0"]
+        let needs_person = self.is_transfer_key(utterance)
             || utterance.matches_any(&[Rule::Transfer, Rule::ThirdParty, Rule::PolicyRejection]);
+        if utterance.matches(Rule::BankChange) {
+            self.add_note(NoteKind::BankDetails, utterance);
+            (
+                self.state.is_payout_blocked,
+                self.state.is_transfer_deferred,
+            ) = (true, true);
+        }
         if is_answer && utterance.matches(Rule::CancellationAgreement) {
             self.settle_proposed_cancellation(true, utterance);
             return true;

@@ -90,6 +90,9 @@ impl Step<'_> {
             (_, AnswerKind::Digits) => reply.expect_digits(POLICY_DIGITS as u32),
             (_, kind) => reply.expect_answer(kind),
         };
+        if self.state.is_pause_requested && !requests_consent {
+            reply = reply.with_reprompt_delay(PAUSE_DURATION);
+        }
         reply = (self.build_closing_notes().into_iter()).fold(reply, Reply::with_closing_action);
         reply = self.actions.into_iter().fold(reply, Reply::with_action);
         reply = (self.withdrawn_claim_id.into_iter()).fold(reply, Reply::with_withdrawal);

@@ -4,9 +4,9 @@ use kiln_agent::{Action, HeardHistory};
 
 use super::numbers::CARD_DIGITS;
 use super::read_back::ReadBack;
-use super::state::{Payout, Phase};
+use super::state::{Payout, Phase, State};
 use super::{Step, build_action};
-use crate::api::{Note, NoteKind, Operation};
+use crate::api::{Claim, Note, NoteKind, Operation};
 use crate::language::number::{MIN_DICTATED_DIGITS, redact_numbers};
 use crate::language::{Rule, Utterance};
 
@@ -14,6 +14,7 @@ use crate::language::{Rule, Utterance};
 pub(super) const MAX_TEXT_CHARACTERS: usize = 2000;
 /// About twelve turns.
 const DETAIL_BATCH_BYTES: usize = 700;
+const GAP_MARKER: &str = " [words may be missing]";
 const MAX_REPETITION_COUNT: u32 = 6;
 /// The words that these match are served by the agent itself.
 const REQUEST_RULES: [Rule; 21] = [
@@ -53,6 +54,16 @@ pub(super) fn has_content(utterance: &Utterance) -> bool {
     utterance.has_unmatched_word(&REQUEST_RULES)
 }
 
+impl State {
+    /// Returns the digits of an incomplete number, unless they may be part of a policy, account or card number.
+    pub(super) fn get_notable_digits(&self) -> &str {
+        match self.get_claim().is_some() && !self.is_payout_blocked && self.doubts.is_empty() {
+            true => &self.partial_digits,
+            false => "",
+        }
+    }
+}
+
 impl Step<'_> {
     /// Keeps `utterance` as a detail if it has content that no description or note has.
     pub(super) fn keep_unused_words(&mut self, utterance: &Utterance) {
@@ -72,13 +83,24 @@ impl Step<'_> {
     pub(super) fn append_detail(&mut self, text: &str) {
         self.state.unsent_details.extend([" ", text]);
         if self.input.has_gap {
-            self.state.unsent_details += " [words may be missing]";
+            self.state.unsent_details += GAP_MARKER;
+        }
+    }
+
+    /// Removes the last detail if it is `text`.
+    pub(super) fn remove_detail(&mut self, text: &str) {
+        let details = &mut self.state.unsent_details;
+        if let Some(rest) = details.trim_end_matches(GAP_MARKER).strip_suffix(text) {
+            details.truncate(rest.trim_end().len());
         }
     }
 
     /// Collects a detail. One note for each turn would saturate the claims system, so details are
     /// sent when the caller asks for a note, when a batch is full, or as the call's closing action.
     pub(super) fn note_detail(&mut self, utterance: &Utterance) {
+        if self.note_detail_of_other_claim(utterance) {
+            return;
+        }
         let state = &mut *self.state;
         let text = redact_text(utterance);
         if state.payout != Payout::Offered
@@ -112,6 +134,25 @@ impl Step<'_> {
         .into();
     }
 
+    /// Sends `utterance` as a note if it names a claim other than the current one. Returns whether it does.
+    fn note_detail_of_other_claim(&mut self, utterance: &Utterance) -> bool {
+        let state = &*self.state;
+        let has_choice = state.get_claim().is_some() && !state.other_claims.is_empty();
+        let claim_id = has_choice
+            .then(|| self.find_named_claim(utterance))
+            .flatten();
+        let Some((claim, _)) = (state.other_claims.iter())
+            .find(|(claim, _)| Some(&claim.claim_id) == claim_id.as_ref())
+        else {
+            return false;
+        };
+        self.remark = format!("I am adding that to this report: {}.", claim.description);
+        let notes = self.build_claim_notes(Some(claim), NoteKind::Detail, &redact_text(utterance));
+        self.actions.extend(notes);
+        self.is_text_stored = true;
+        true
+    }
+
     /// Sends the details, unless the policy may be a misheard one.
     pub(super) fn send_details(&mut self) {
         if self.state.has_policy() && self.state.read_back == ReadBack::Accepted {
@@ -125,7 +166,12 @@ impl Step<'_> {
     pub(super) fn build_closing_notes(&self) -> Vec<Action> {
         let state = &*self.state;
         let text = match state.phase {
-            Phase::AwaitingPolicy => String::new(),
+            Phase::AwaitingPolicy => {
+                let text = format!("{}{}", state.description, state.unsent_details);
+                return (state.other_claims.last()).map_or_else(Vec::new, |(claim, _)| {
+                    self.build_claim_notes(Some(claim), NoteKind::Detail, &text)
+                });
+            }
             // If the claim exists already, `open_claim` stores no description.
             Phase::VerifyingPolicy | Phase::AwaitingDescription | Phase::OpeningClaim => {
                 let request = state
@@ -136,7 +182,12 @@ impl Step<'_> {
                     .trim()
                     .into()
             }
-            Phase::ClaimOpen(_) => state.unsent_details.clone(),
+            Phase::ClaimOpen(_) if state.unsent_details.ends_with(state.get_notable_digits()) => {
+                state.unsent_details.clone()
+            }
+            Phase::ClaimOpen(_) => {
+                format!("{} {}", state.unsent_details, state.get_notable_digits())
+            }
         };
         let suffix = match state.read_back {
             _ if text.is_empty() => "",
@@ -161,11 +212,17 @@ impl Step<'_> {
     }
 
     pub(super) fn build_notes(&self, kind: NoteKind, text: &str) -> Vec<Action> {
+        self.build_claim_notes(self.state.get_claim(), kind, text)
+    }
+
+    fn build_claim_notes(&self, claim: Option<&Claim>, kind: NoteKind, text: &str) -> Vec<Action> {
         let characters: Vec<char> = text.trim().chars().collect();
         let notes = characters.chunks(MAX_TEXT_CHARACTERS).map(|chunk| Note {
-            policy_number: self.state.policy_number.clone(),
+            policy_number: claim
+                .map_or(&self.state.policy_number, |claim| &claim.policy_number)
+                .clone(),
             caller_number: self.input.caller_number.clone(),
-            claim_id: self.state.get_claim().map(|claim| claim.claim_id.clone()),
+            claim_id: claim.map(|claim| claim.claim_id.clone()),
             kind,
             text: chunk.iter().collect(),
         });

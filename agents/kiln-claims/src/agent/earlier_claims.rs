@@ -8,7 +8,7 @@ use crate::api::{Claim, NoteKind};
 use crate::language::explanation::{
     find_unexplained_clauses, has_unexplained_match, mentions_loss,
 };
-use crate::language::loss::summarize_loss;
+use crate::language::loss::{count_shared_subjects, have_different_causes, summarize_loss};
 use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
 
@@ -43,6 +43,21 @@ impl Step<'_> {
                 state.earlier_claims.push((claim, Payout::Idle));
             }
         }
+    }
+
+    /// The claims system returns the caller's first claim for any description. Returns the earlier
+    /// claim that has the described item and cause instead, if `returned` has another cause.
+    pub(super) fn choose_described_claim(&self, returned: Claim) -> Claim {
+        let description = &self.state.description;
+        let is_other_loss =
+            returned.is_existing && have_different_causes(&returned.description, description);
+        (self.state.earlier_claims.iter())
+            .find(|(claim, _)| {
+                is_other_loss
+                    && count_shared_subjects(&Utterance::parse(description), &claim.description)
+                        >= 2
+            })
+            .map_or(returned, |(claim, _)| claim.clone())
     }
 
     /// Moves the payout's progress to the current claim, if that is one of the earlier claims.

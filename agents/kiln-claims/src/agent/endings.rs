@@ -24,6 +24,16 @@ impl Step<'_> {
         (self.closing, self.is_emergency) = (Closing::Pause, true);
     }
 
+    /// Replaces the reply if the caller talked over the referral. The number comes first this time.
+    pub(super) fn repeat_referral(&mut self) {
+        if self.closing == Closing::End(Ending::Transfer) {
+            return self.preface.insert(0, "Please call 999 now.".into());
+        } else if !self.is_emergency {
+            self.refer_to_emergency_services();
+        }
+        self.remark = "Please call 999 now. Get to safety, and your claim can wait.".into();
+    }
+
     /// Returns the ending that `utterance` asks for. Call it once for each turn.
     pub(super) fn find_ending(&mut self, utterance: &Utterance) -> Option<Ending> {
         // A recording with short pauses arrives as one turn.

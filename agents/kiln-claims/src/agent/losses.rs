@@ -17,6 +17,16 @@ const MIN_DESCRIPTION_WORDS: usize = 3;
 impl Step<'_> {
     /// Applies a turn that asserts a loss.
     pub(super) fn apply_loss(&mut self, utterance: &Utterance) {
+        let repeated_index = (self.state.other_claims.iter()).rposition(|(claim, _)| {
+            claim.policy_number == self.state.policy_number
+                && count_shared_subjects(utterance, &claim.description) >= 2
+        });
+        if let Some(index) = repeated_index
+            .filter(|_| self.state.is_between_claims() && self.state.description.is_empty())
+        {
+            self.state.resume_claim(index);
+            return self.apply_separate_loss(Some(utterance), false);
+        }
         match self.state.phase {
             Phase::ClaimOpen(_) => {}
             Phase::OpeningClaim => return self.apply_loss_while_opening(utterance),
@@ -50,8 +60,8 @@ impl Step<'_> {
     }
 
     /// Applies the caller's statement that a loss is not that of the current claim. `loss` is its
-    /// description, if the same turn has one.
-    pub(super) fn apply_separate_loss(&mut self, loss: Option<&Utterance>) {
+    /// description, if the same turn has one. Unless `is_explicit`, the caller must confirm it.
+    pub(super) fn apply_separate_loss(&mut self, loss: Option<&Utterance>, is_explicit: bool) {
         let Some(claim) = self.state.get_claim() else {
             return;
         };
@@ -61,13 +71,19 @@ impl Step<'_> {
         if let Some(loss) = loss {
             self.state.description = build_description("", loss);
         }
-        if is_repetition || self.state.is_description_unheard || self.state.is_awaiting_result() {
+        if !is_explicit
+            || is_repetition
+            || self.state.is_description_unheard
+            || self.state.is_awaiting_result()
+        {
             self.add_notice(Notice::Description);
             self.state.confirmation = Some(Confirmation::SeparateLoss);
         } else {
             self.send_details();
             self.state.suspend_claim(Phase::AwaitingDescription);
-            self.is_text_stored |= loss.is_some();
+            if let Some(loss) = loss {
+                self.keep_truncated_words(loss);
+            }
             if self.state.description.is_empty() {
                 self.remark = "All right, I can open another claim for a separate loss.".into();
             }
@@ -107,7 +123,10 @@ impl Step<'_> {
 
     /// Applies the caller's statement, before a claim is open, that there is nothing to claim.
     pub(super) fn apply_disclaimer(&mut self) {
-        self.state.description.clear();
+        let description = std::mem::take(&mut self.state.description);
+        if !self.state.other_claims.is_empty() {
+            self.append_detail(&description);
+        }
         self.state.topics.clear();
         self.remark = "All right, I am not opening a claim for that.".into();
         match self.state.other_claims.len().checked_sub(1) {
@@ -118,20 +137,33 @@ impl Step<'_> {
 
     fn extend_description(&mut self, utterance: &Utterance) {
         self.state.description = build_description(&self.state.description, utterance);
-        self.is_text_stored = true;
+        self.keep_truncated_words(utterance);
         // The gap may hide a negation, so the description counts only once the caller confirms it.
         let is_hedged = self.state.phase != Phase::AwaitingPolicy
             && (utterance.matches(Rule::LossHedge)
                 || (!utterance.matches(Rule::LossOwnership)
                     && has_unfamiliar_word(utterance, &NARRATIVE_RULES)));
-        self.state.confirmation = (self.input.has_gap || is_hedged)
-            .then(|| Confirmation::Loss(std::mem::take(&mut self.state.description)));
+        self.state.confirmation = None;
+        if self.input.has_gap || is_hedged {
+            let description = std::mem::take(&mut self.state.description);
+            // Any answer but "yes" leaves it a detail.
+            self.append_detail(&description);
+            self.state.confirmation = Some(Confirmation::Loss(description));
+        }
         self.remark = match self.state.phase {
             Phase::AwaitingPolicy if !self.input.has_gap => {
                 "I am sorry to hear that. I can open a claim for it.".into()
             }
             _ => String::new(),
         };
+    }
+
+    /// Keeps `utterance`, which has just joined the description, as a detail too if that is full.
+    fn keep_truncated_words(&mut self, utterance: &Utterance) {
+        if self.state.description.chars().count() == MAX_TEXT_CHARACTERS {
+            self.append_detail(&redact_text(utterance));
+        }
+        self.is_text_stored = true;
     }
 
     /// Returns whether the call has an accepted policy and a description for a new claim.

@@ -23,7 +23,7 @@ mod selection;
 mod state;
 mod turn;
 
-use kiln_agent::{Action, Agent, Ending, Prompts, Reply, StepInput, Trigger};
+use kiln_agent::{Action, Agent, Ending, HeardHistory, Prompts, Reply, StepInput, Trigger};
 use serde::Serialize;
 
 use self::state::{Notice, State};
@@ -81,6 +81,9 @@ impl Agent for KinrossAgent {
             match input.refusal_transcript() {
                 "" => step.apply_turn(),
                 refusal => step.apply_turn_after_refusal(refusal),
+            }
+            if step.state.has_emergency && !input.has_heard("999") {
+                step.repeat_referral();
             }
         } else {
             step.restore_conclusion();

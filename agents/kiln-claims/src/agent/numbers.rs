@@ -5,15 +5,17 @@ use std::ops::RangeInclusive;
 use kiln_agent::Trigger;
 use kiln_agent::spoken::{Match, find_digit_runs, spell_digits};
 
-use super::details::has_content;
+use super::details::{has_content, redact_text};
 use super::doubts::Doubt;
 use super::limits::has_line_fault;
 use super::read_back::ReadBack;
-use super::state::{Notice, Payout, Phase};
+use super::state::{Confirmation, Notice, Payout, Phase};
 use super::{Step, build_action};
 use crate::api::{NoteKind, Operation, PolicyQuery};
 use crate::language::loss::is_loss;
-use crate::language::number::{MIN_DICTATED_DIGITS, POLICY_DIGITS, find_policy_digits};
+use crate::language::number::{
+    MIN_DICTATED_DIGITS, POLICY_DIGITS, find_dictation, find_policy_digits,
+};
 use crate::language::{Rule, Utterance};
 
 /// From a national number without its zero to one with an international prefix.
@@ -38,9 +40,28 @@ impl Step<'_> {
     /// Applies `number`, and then the words before and after it.
     pub(super) fn apply_turn_with_number(&mut self, utterance: &Utterance, number: &Match<String>) {
         let mut confirmation = self.state.confirmation.take();
-        self.apply_number(utterance, number);
+        let is_detail = self.is_detail_number(utterance, number);
+        if is_detail
+            && utterance.matches(Rule::PolicyContext)
+            && !utterance.matches(Rule::OtherPartyContext)
+        {
+            self.add_doubt(Doubt::Policy);
+        }
+        if !is_detail {
+            self.apply_number(utterance, number);
+        } else if !is_loss(utterance)
+            && self.state.get_claim().is_some()
+            && !utterance.matches(Rule::Question)
+        {
+            self.note_detail(utterance);
+        } else {
+            self.append_detail(&redact_text(utterance));
+            self.is_text_stored = true;
+        }
         // Before a policy number, a "yes" or a "no" is about that.
         confirmation.take_if(|_| self.state.last_number == self.state.policy_number);
+        let unassigned_loss = (confirmation == Some(Confirmation::SeparateLoss))
+            .then(|| self.state.description.clone());
         let is_turn_stored = self.is_text_stored;
         for range in [
             0..number.range.start,
@@ -57,10 +78,62 @@ impl Step<'_> {
             }
             self.keep_unused_words(&part);
         }
+        if let Some(description) = unassigned_loss.filter(|text| *text == self.state.description) {
+            self.repeat_separate_loss_question(description);
+        }
         self.is_text_stored = true;
     }
 
+    /// Returns whether `number` is a reference or another party's policy, which only a note needs.
+    fn is_detail_number(&self, utterance: &Utterance, number: &Match<String>) -> bool {
+        let has_claim = matches!(self.state.phase, Phase::OpeningClaim | Phase::ClaimOpen(_));
+        match utterance.matches(Rule::PolicyContext) {
+            true if number.value == self.state.policy_number
+                || utterance.matches_in(Rule::OwnPolicyContext, 0..number.range.start) =>
+            {
+                false
+            }
+            true => {
+                has_claim
+                    || (self.state.has_policy()
+                        && is_loss(utterance)
+                        && utterance.matches_in(Rule::OtherPartyContext, 0..number.range.start))
+            }
+            false => {
+                self.state.has_policy()
+                    && utterance.matches_in(Rule::ReferenceContext, 0..number.range.start)
+                    && !utterance.matches(Rule::ContactContext)
+                    && (has_claim || is_loss(utterance))
+            }
+        }
+    }
+
+    /// Keeps an incomplete number as a detail if `utterance` does not continue it. It may be an amount or a reference.
+    pub(super) fn keep_abandoned_digits(&mut self, utterance: &Utterance) {
+        let partial_digits = &self.state.partial_digits;
+        if partial_digits.is_empty() || find_dictation(utterance, partial_digits, "").is_some() {
+            return;
+        }
+        // It may also be the start of a corrected policy number.
+        self.state.has_unfamiliar_words |= self.state.has_policy();
+        let digits = self.state.get_notable_digits().to_owned();
+        if !self.state.unsent_details.ends_with(&digits) {
+            self.append_detail(&digits);
+        }
+    }
+
     fn apply_number(&mut self, utterance: &Utterance, number: &Match<String>) {
+        // A pause before the last group makes ten digits of a longer phone number look complete.
+        let extended = format!("{}{}", self.state.last_number, number.value);
+        if self.state.last_number.len() >= *PHONE_DIGITS.start()
+            && self.state.last_number != self.state.policy_number
+            && self.state.partial_digits.is_empty()
+            && [("0", 11), ("44", 12)]
+                .iter()
+                .any(|(prefix, length)| extended.starts_with(prefix) && extended.len() == *length)
+        {
+            return self.note_phone_number(&extended);
+        }
         let is_continuation = !std::mem::take(&mut self.state.partial_digits).is_empty();
         let (digits, policy_digits) =
             (number.value.as_str(), find_policy_digits(utterance, number));
@@ -102,6 +175,7 @@ impl Step<'_> {
                 _ => false,
             };
         let is_policy = is_correction
+            || (is_whole && policy_digits == state.policy_number && !names_phone)
             || match state.phase {
                 Phase::AwaitingPolicy => names_policy || !names_phone,
                 Phase::VerifyingPolicy | Phase::AwaitingDescription => {
@@ -139,6 +213,8 @@ impl Step<'_> {
             self.discard_policy();
         } else if !is_policy && !names_phone && !is_bare {
             self.apply_detail(utterance);
+            self.keep_unused_words(utterance);
+            self.is_text_stored = true;
         } else if self.state.payout == Payout::Offered && !is_continuation && digits.len() == 1 {
             self.remark = "I need a clear yes or no.".into();
         } else if digits.len() < POLICY_DIGITS && !digits.is_empty() {
@@ -152,7 +228,13 @@ impl Step<'_> {
             self.reject_turn("I am sorry, I did not get exactly ten digits.");
         } else if !PHONE_DIGITS.contains(&digits.len()) {
             self.reject_turn("I am sorry, I did not get a whole phone number.");
-        } else if self.add_note(NoteKind::ContactNumber, &Utterance::parse(digits)) {
+        } else {
+            self.note_phone_number(digits);
+        }
+    }
+
+    fn note_phone_number(&mut self, digits: &str) {
+        if self.add_note(NoteKind::ContactNumber, &Utterance::parse(digits)) {
             self.remark = format!(
                 "Thank you, I am noting the number ending {}.",
                 spell_digits(&digits[digits.len() - 3..])

@@ -14,7 +14,7 @@ use crate::language::explanation::{
     NARRATIVE_RULES, find_unexplained_clauses, has_unexplained_contrast, has_unexplained_match,
     has_unfamiliar_word, is_unexplained_remark, mentions_loss,
 };
-use crate::language::number::find_dictation;
+use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
 
 /// Returns whether `utterance` may say that the caller is not the policyholder.
@@ -52,9 +52,23 @@ impl Step<'_> {
                 && !self.has_unsent_payout())
             .then_some(Doubt::Payment),
         ];
-        self.state.has_unfamiliar_words |= mentions_loss(utterance)
-            && ((utterance.has_unknown_word() && !self.input.has_gap)
-                || has_unfamiliar_word(utterance, &NARRATIVE_RULES));
+        self.state.has_unfamiliar_words |=
+            mentions_loss(utterance) && has_unfamiliar_word(utterance, &NARRATIVE_RULES);
+        // Unrecognized words or stray digits may be a garbled correction of the policy number.
+        self.state.has_unfamiliar_words |= self.state.has_policy()
+            && !self.input.has_gap
+            && (utterance.has_unknown_word() || utterance.matches(Rule::StrayDigits))
+            && find_dictation(utterance, "", "").is_none_or(|number| {
+                !utterance.matches_in(Rule::DictationPadding, 0..number.range.start)
+                    || (number.value.len() < POLICY_DIGITS
+                        && number.range.end < utterance.words.len())
+            });
+        if self.state.payout == Payout::Offered
+            && (self.find_named_claim(utterance))
+                .is_some_and(|id| Some(&id) != self.state.get_claim().map(|claim| &claim.claim_id))
+        {
+            push_unique(&mut self.state.doubts, Doubt::Claim);
+        }
         self.has_raised_doubt |= doubts.iter().any(Option::is_some);
         // The question about the holder alone would not cover "give it to her".
         let is_unexplained = settled.is_none()
@@ -123,6 +137,7 @@ impl Step<'_> {
         let mut rules = POSITION_RULES.to_vec();
         rules.extend((!self.has_unsent_payout()).then_some(Rule::PlainRefusal));
         rules.extend(state.is_between_claims().then_some(Rule::Disclaimer));
+        rules.extend(state.is_between_claims().then_some(Rule::Abandonment));
         rules.extend(
             utterance
                 .matches(Rule::SeparateLoss)

@@ -81,10 +81,9 @@ impl Step<'_> {
         let has_heard_number = previous == ReadBack::Checking
             || sentence.is_some_and(|sentence| input.has_heard(&sentence));
         let answers_read_back = has_heard_number && !follows_fixed_prompt(input);
-        // A goodbye beside the "yes" must not drop a refusal that awaits it.
+        // A goodbye beside the "yes" must not drop a claim or a refusal that awaits it.
         let is_agreement = utterance.matches(Rule::PolicyAgreement)
-            || (self.state.deferred_handover.is_some()
-                && utterance.matches(Rule::LeadingYes)
+            || (utterance.matches(Rule::LeadingYes)
                 && utterance.matches(Rule::Goodbye)
                 && utterance.matches(Rule::PayoutAgreement));
         let has_business = (self.may_mean_earlier_payout()

@@ -95,6 +95,7 @@ impl Step<'_> {
                 if operation == Operation::OpenClaim
                     && claim.policy_number == self.state.policy_number =>
             {
+                let claim = self.choose_described_claim(claim);
                 self.adopt_earlier_claim(&claim.claim_id);
                 self.state.phase = Phase::ClaimOpen(claim);
                 self.announce_claim();

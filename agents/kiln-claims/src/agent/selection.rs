@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::Step;
 use super::doubts::Doubt;
 use super::state::{Confirmation, Notice, Phase, Topic, push_unique};
-use crate::language::loss::{count_shared_subjects, find_shared_subjects};
+use crate::language::loss::{count_shared_subjects, find_shared_subjects, is_loss};
 use crate::language::{Rule, Utterance};
 
 /// The first three are in the order of the claims.
@@ -153,12 +153,52 @@ impl Step<'_> {
         self.resolve_selection(utterance).claim_id
     }
 
+    /// A request is served for the claim that is being opened, so the caller must confirm one that may name another.
+    pub(super) fn check_request_beside_new_claim(&mut self, utterance: &Utterance) {
+        let names_claim = || {
+            let start = utterance
+                .iter_matches(Rule::SeparateLoss)
+                .last()
+                .map_or(0, |range| range.end);
+            let text = utterance.get_text(start.min(utterance.words.len())..utterance.words.len());
+            self.find_named_claim(&Utterance::parse(&text)).is_some()
+        };
+        if self.state.get_claim().is_none()
+            && !self.state.description.is_empty()
+            && utterance.matches(Rule::Payout)
+            && names_claim()
+        {
+            push_unique(&mut self.state.doubts, Doubt::Claim);
+        }
+    }
+
+    /// Makes the answer name its claim if `utterance` is about an item that no claim has. If that may
+    /// be another loss, the caller must also confirm the claim before an offer.
+    fn check_request_for_other_item(&mut self, utterance: &Utterance) {
+        if self.state.get_claim().is_some()
+            && utterance.matches(Rule::Property)
+            && !is_loss(utterance)
+            && !utterance.matches(Rule::Cover)
+            && self.find_named_claim(utterance).is_none()
+        {
+            if self.state.has_several_losses
+                && utterance.matches(Rule::ItemPayout)
+                && utterance.matches(Rule::Payout)
+            {
+                push_unique(&mut self.state.doubts, Doubt::Claim);
+            }
+            self.state.has_several_losses = true;
+        }
+    }
+
     /// Makes the claim that `utterance` refers to the current one. If that is uncertain, the caller
     /// must confirm it before an offer. Returns false, and tells the caller, if it is a loss without
     /// a claim or must wait for a result.
     pub(super) fn select_claim(&mut self, utterance: &Utterance) -> bool {
         self.state.has_several_losses |=
             self.state.get_claim().is_some() && has_claim_reference(utterance);
+        self.check_request_beside_new_claim(utterance);
+        self.check_request_for_other_item(utterance);
         let state = &*self.state;
         let is_describing = state.get_claim().is_none() && !state.description.is_empty();
         let has_choice = !state.other_claims.is_empty();
@@ -174,6 +214,10 @@ impl Step<'_> {
                 }
                 None if state.is_between_claims() => (state.other_claims.iter())
                     .rposition(|(claim, _)| claim.policy_number == state.policy_number),
+                // The caller has given up on a further policy.
+                None if state.phase == Phase::AwaitingPolicy => {
+                    state.other_claims.len().checked_sub(1)
+                }
                 None => None,
             });
         if let Some(index) = index {

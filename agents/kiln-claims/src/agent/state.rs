@@ -111,6 +111,9 @@ pub struct State {
     /// The reply to the caller's last turn referred to the emergency services.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) has_emergency: bool,
+    /// The caller's last turn asked for time, so the replies to results wait as long.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_pause_requested: bool,
     /// The last turn, if it asked for a person. The next turn may be the rest of its sentence.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) transfer_request: String,

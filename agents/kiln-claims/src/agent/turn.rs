@@ -13,6 +13,7 @@ use crate::language::loss::is_loss;
 use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
 
+const MAX_TRANSFER_KEY_COUNT: usize = 5;
 pub(super) const TOPIC_RULES: [(Rule, Topic); 3] = [
     (Rule::Cover, Topic::Cover),
     (Rule::Status, Topic::Status),
@@ -40,6 +41,11 @@ impl Step<'_> {
             .get_claim()
             .map(|_| self.state.description.clone());
         let utterance = Utterance::parse(text);
+        self.state.is_pause_requested = utterance.matches(Rule::Wait)
+            && !is_loss(&utterance)
+            && !TOPIC_RULES.iter().any(|(rule, _)| utterance.matches(*rule))
+            && find_dictation(&utterance, "", "").is_none();
+        self.keep_abandoned_digits(&utterance);
         if self.apply_cancellation_answer(&utterance) {
             return self.state.stated_notices.clear();
         }
@@ -151,13 +157,29 @@ impl Step<'_> {
         }
     }
 
+    /// Returns whether the turn is key 0, pressed up to [`MAX_TRANSFER_KEY_COUNT`] times, and no part of a number.
+    pub(super) fn is_transfer_key(&self, utterance: &Utterance) -> bool {
+        let key_count = utterance
+            .words
+            .iter()
+            .rev()
+            .take_while(|word| *word == "0")
+            .count();
+        (1..=MAX_TRANSFER_KEY_COUNT).contains(&key_count)
+            && self.state.partial_digits.trim_matches('0').is_empty()
+            && match utterance.words.len() - key_count {
+                0 => self.input.trigger() == Trigger::Keypad,
+                word_count => utterance.matches_in(Rule::SmallTalk, 0..word_count),
+            }
+    }
+
     fn apply_utterance(&mut self, utterance: &Utterance) {
-        let is_typed = self.input.trigger() == Trigger::Keypad;
         if utterance.matches(Rule::Emergency) {
             return self.refer_to_emergency_services();
         } else if self.input.has_gap {
             return self.apply_fragment(utterance);
-        } else if is_typed && self.state.partial_digits.is_empty() && utterance.words == ["0"] {
+        } else if self.is_transfer_key(utterance) {
+            self.state.partial_digits.clear();
             self.is_text_stored = true;
             return self.closing = Closing::End(Ending::Transfer);
         } else if self.apply_overriding_request(utterance, self.is_payout_refusal(utterance)) {
@@ -252,8 +274,10 @@ impl Step<'_> {
         } else if utterance.matches(Rule::OtherService) {
             self.remark = "I am sorry, I can only help with claims.".into();
             self.state.confirmation = Some(Confirmation::Transfer);
-        } else if self.state.get_claim().is_none()
-            && (utterance.matches(Rule::Disclaimer) || utterance.matches(Rule::ClaimWithdrawal))
+        } else if (self.state.get_claim().is_none()
+            && utterance.matches_any(&[Rule::Disclaimer, Rule::ClaimWithdrawal]))
+            || (self.state.is_between_claims()
+                && utterance.matches_any(&[Rule::SameLoss, Rule::Abandonment]))
         {
             self.apply_disclaimer();
         } else if self.is_unclear_policy_correction(utterance) {
@@ -273,7 +297,10 @@ impl Step<'_> {
         let has_loss = self.apply_losses(utterance);
         let is_separate = utterance.matches(Rule::SeparateLoss) && has_loss;
         let has_topic = match is_separate {
-            true => self.request_topics(utterance),
+            true => {
+                self.check_request_beside_new_claim(utterance);
+                self.request_topics(utterance)
+            }
             false => self.apply_topics(utterance),
         };
         has_loss || has_topic
@@ -292,7 +319,12 @@ impl Step<'_> {
             if !utterance.matches(Rule::LossReference) {
                 self.state.description.clear();
             }
-            self.apply_separate_loss(has_loss.then_some(utterance));
+            let is_explicit = utterance.matches(Rule::ExplicitSeparateLoss)
+                || (!has_loss
+                    && self
+                        .input
+                        .has_heard_before_turn(Confirmation::SeparateLoss.get_question()));
+            self.apply_separate_loss(has_loss.then_some(utterance), is_explicit);
             if self.state.is_between_claims() && utterance.matches(Rule::OtherPolicy) {
                 self.state.phase = Phase::AwaitingPolicy;
             }
@@ -331,10 +363,17 @@ impl Step<'_> {
             for notice in self.state.stated_notices.clone() {
                 self.add_notice(notice);
             }
+            // The platform says a payout's outcome, and repeats it only if it went unheard.
+            let outcome = Notice::PayoutOutcome.build_sentence(self.state);
+            if outcome.is_some_and(|sentence| self.input.has_heard(&sentence)) {
+                self.add_notice(Notice::PayoutOutcome);
+            }
             "Of course."
         } else if utterance.matches(Rule::RecordingQuestion) || utterance.matches(Rule::IdentityQuestion) {
             "I am an automated assistant of Kinross Mutual, and this call is recorded. You can ask for a person at any time."
-        } else if utterance.matches(Rule::Wait) && !self.state.is_awaiting_result() && self.notices.is_empty() {
+        } else if utterance.matches(Rule::Wait) && (self.state.is_awaiting_result() || !self.notices.is_empty()) {
+            "Of course, take your time."
+        } else if utterance.matches(Rule::Wait) {
             self.closing = Closing::Pause;
             "Of course, take your time. I will wait, so just speak when you are ready."
         } else {

@@ -64,7 +64,7 @@ pub(crate) fn have_different_causes(first: &str, second: &str) -> bool {
         && !std::iter::zip(first, second).any(|(left, right)| left && right)
 }
 
-/// Splits `description` at the first clause that starts a loss with another cause.
+/// Splits `description` at a clause that starts a loss with another cause.
 pub(crate) fn split_losses(description: &str) -> Option<(String, String)> {
     let utterance = Utterance::parse(description);
     if PERILS
@@ -76,8 +76,12 @@ pub(crate) fn split_losses(description: &str) -> Option<(String, String)> {
         return None;
     }
     let word_count = utterance.words.len();
-    let mut boundaries = utterance
-        .iter_matches(Rule::ClauseStart)
+    // "My" or "the" may start an object instead of a clause, so the surer boundaries are tried first.
+    let statements = Vec::from_iter(utterance.iter_matches(Rule::StatementStart));
+    let mut boundaries = (statements.iter().rev())
+        .filter(|range| statements.iter().all(|other| other.end != range.start))
+        .cloned()
+        .chain(utterance.iter_matches(Rule::ClauseStart))
         .map(|range| range.start);
     boundaries.find_map(|index| {
         let (first, second) = (

@@ -34,6 +34,9 @@ pub(crate) fn find_dictation(
     let mut has_unknown_digit = false;
     let runs = find_digit_runs(words);
     let last_run_end = runs.last()?.range.end;
+    // Part of a garbled number is no correction of the last one.
+    let is_intact = !utterance.has_unknown_word()
+        && (runs.windows(2)).all(|pair| is_padding(pair[0].range.end..pair[1].range.start));
     for Match {
         value: mut digits,
         range,
@@ -55,7 +58,7 @@ pub(crate) fn find_dictation(
                 {
                     ""
                 }
-                "" if is_correction => last_number,
+                "" if is_correction && is_intact => last_number,
                 _ => partial_number,
             };
             numbers.push(Match {
@@ -127,7 +130,9 @@ pub(crate) fn find_policy_digits<'a>(utterance: &Utterance, number: &'a Match<St
 /// Replaces the end of `number` if `correction` repeats that end with one change, and otherwise
 /// starts the number again.
 fn apply_correction(number: &str, correction: String, names_last_digits: bool) -> String {
-    let Some((prefix, replaced)) = number.split_at_checked(POLICY_DIGITS - correction.len()) else {
+    let Some((prefix, replaced)) =
+        number.split_at_checked(number.len().max(POLICY_DIGITS) - correction.len())
+    else {
         return correction;
     };
     let change_count = std::iter::zip(replaced.bytes(), correction.bytes())

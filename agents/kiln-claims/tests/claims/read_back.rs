@@ -239,3 +239,30 @@ fn typed_number_needs_no_confirmation() {
     call.finish_action();
     assert_eq!(call.count_facts("claim"), 1);
 }
+
+#[test]
+fn randomly_garbled_correction_gets_the_number_again_before_an_offer() {
+    use rand::prelude::*;
+    let confusions = Vec::from_iter(
+        "<unk> the is it a and to for fire tree door floor ate free know so well light fine time"
+            .split(' '),
+    );
+    let mut rng = SmallRng::seed_from_u64(1);
+    for _ in 0..300 {
+        let mut words = Vec::from_iter(
+            "no it's four eight two one nine three zero seven seven five".split(' '),
+        );
+        for index in rand::seq::index::sample(&mut rng, words.len(), 7) {
+            words[index] = confusions.choose(&mut rng).unwrap();
+        }
+        let text = words.join(" ");
+        for turns in [[text.as_str(), LOSS], [LOSS, &text]] {
+            let call =
+                (start_read_back().play_turns(&turns)).play_turns(&["i would like the payout"]);
+            let is_repeated = call.replies[2..]
+                .iter()
+                .any(|reply| reply.contains(POLICY_WORDS));
+            assert!(is_repeated || !call.is_offering(), "{turns:?}");
+        }
+    }
+}

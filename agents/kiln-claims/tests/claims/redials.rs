@@ -362,3 +362,18 @@ fn hang_up_before_the_answer_stores_an_unconfirmed_refusal() {
         );
     }
 }
+
+#[test]
+fn closed_account_in_the_answer_about_a_cancellation_transfers() {
+    for answer in [
+        "yes my account is closed",
+        "no but my bank details have changed",
+    ] {
+        let (call, _) = start_redial(Conversation::new().caller_number);
+        let call = call.play_turns(&[POLICY_WORDS, "yes", "i spoke too soon", "no", answer]);
+        assert!(
+            call.plan.ending() == Ending::Transfer && call.join_notes().contains("bank_details"),
+            "{answer}"
+        );
+    }
+}

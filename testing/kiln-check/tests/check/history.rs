@@ -148,7 +148,7 @@ impl History {
         let payment = Payment {
             offer_id: offer.offer_id,
             amount: offer.amount,
-            reference: 7,
+            reference: kiln_claims::api::PaymentReference::Number(7),
         };
         let confirmation = "Your 2400 pounds has been paid, and the reference is 7.";
         history.add_turn(

@@ -1,0 +1,312 @@
+//! What the caller says must reach the right claim, whole.
+
+use kiln_agent::{Ending, Trigger};
+
+use crate::conversation::{Conversation, POLICY_WORDS};
+
+const LOSS: &str = "a pipe burst and flooded my kitchen";
+const SECOND_CLAIM: &str = "i have a separate claim my bike was stolen";
+const REQUEST: &str = "i would like the payout";
+
+fn start_call(turns: &[&str]) -> Conversation {
+    (Conversation::new().play_turns(&[POLICY_WORDS, LOSS])).play_turns(turns)
+}
+
+#[test]
+fn only_an_explicit_statement_opens_a_second_claim() {
+    for turns in [
+        &["the fridge is ruined and it was a new one"][..],
+        &["the fridge is ruined", "it's a new one"],
+        &["the floor is ruined and i will send the photos separately"],
+        &["the tiles are cracked and the spare ones are not the same"],
+        &[
+            "the floor is ruined",
+            "it's nothing to do with the washing machine",
+        ],
+        &["the floor is ruined and this is my second claim this year"],
+        &["the floor is ruined and i had another claim in may"],
+        &[
+            "i have another claim",
+            "sorry no it's the same one",
+            "the floor is ruined",
+        ],
+        &[
+            "i have another claim",
+            "actually no forget it",
+            "the floor is ruined",
+        ],
+        &["i have another claim", "the kitchen flooded"],
+    ] {
+        assert_eq!(start_call(turns).count_facts("claim"), 1, "{turns:?}");
+    }
+    for turns in [
+        &["i want to make a new claim", "a tree fell on my garage"][..],
+        &[
+            "i also need to claim for my television it is smashed",
+            "yes",
+        ],
+    ] {
+        assert_eq!(start_call(turns).count_facts("claim"), 2, "{turns:?}");
+    }
+}
+
+#[test]
+fn answer_about_another_item_names_the_claim() {
+    let call = start_call(&[
+        "a tree fell on my garage",
+        "what is the status of the garage",
+    ]);
+    assert!(call.get_last_reply().contains(LOSS));
+}
+
+#[test]
+fn named_claim_is_the_only_one_that_is_offered() {
+    let assert_offer = |call: Conversation, claim_index: usize| {
+        let expected = &call.stand_in.list_facts()["claim"][claim_index];
+        assert!(
+            call.is_offering() && call.plan.labels["claim"] == *expected,
+            "{:#?}",
+            call.replies
+        );
+    };
+    let mut call = start_call(&[]);
+    call.say_turn(SECOND_CLAIM);
+    assert_offer(
+        call.play_turns(&["i would like the payout for the kitchen", "no", "yes"]),
+        0,
+    );
+
+    let text = format!("{SECOND_CLAIM} and i would like the payout for the kitchen");
+    assert_offer(start_call(&[&text, "no", "yes"]), 0);
+
+    for text in ["i meant the kitchen", "yes for the kitchen"] {
+        let mut call = start_call(&[SECOND_CLAIM, REQUEST]);
+        call.queue_result(kiln_agent::ActionStatus::Withdrawn, String::new());
+        call.say_turn(text);
+        assert_offer(call.play_turns(&["no", "yes"]), 0);
+    }
+    let call = start_call(&[SECOND_CLAIM]).redial();
+    assert_offer(
+        call.play_turns(&[POLICY_WORDS, "my bike was stolen", REQUEST]),
+        1,
+    );
+
+    let call = start_call(&[]).redial();
+    let call = call.play_turns(&[
+        POLICY_WORDS,
+        "my bike was stolen",
+        "no",
+        "the payout for the bike",
+    ]);
+    assert!(!call.is_offering() && call.get_last_reply().contains(LOSS));
+}
+
+#[test]
+fn two_losses_are_split_between_their_clauses() {
+    for first in [
+        LOSS,
+        "a pipe burst and ruined my kitchen",
+        "a fire damaged my shed",
+    ] {
+        let text = format!("{first} and my bike was stolen");
+        let call = Conversation::new().play_turns(&[POLICY_WORDS, &text, "yes"]);
+        assert_eq!(
+            call.stand_in.list_facts()["description"],
+            [first, "my bike was stolen"]
+        );
+    }
+}
+
+#[test]
+fn referral_is_repeated_until_the_caller_has_heard_999() {
+    for text in [
+        "it's really strong",
+        "oh god what do i do",
+        "goodbye",
+        REQUEST,
+    ] {
+        let mut call = start_call(&["i can smell gas"]);
+        call.interrupt_reply(5);
+        call.say_turn("yes");
+        call.interrupt_reply(1);
+        call.say_turn(text);
+        assert!(
+            call.get_last_reply().starts_with("Please call 999"),
+            "{text}"
+        );
+    }
+    assert!(
+        start_call(&["i can smell gas", REQUEST])
+            .get_last_reply()
+            .ends_with('?')
+    );
+}
+
+#[test]
+fn request_for_time_outlasts_a_result_and_a_repetition() {
+    let mut call = Conversation::new();
+    call.interrupt_reply(2);
+    call.say_turn("hold on let me find my policy number");
+    assert_eq!(call.plan.reprompt_delay_ms, Some(90_000));
+
+    let mut call = call.play_turns(&[POLICY_WORDS]);
+    assert_eq!(call.plan.reprompt_delay_ms, None);
+    call.say_turn(LOSS);
+    let call = call.play_turns(&["hold on someone's at the door"]);
+    assert_eq!(call.plan.reprompt_delay_ms, Some(90_000));
+}
+
+#[test]
+fn phone_number_keeps_all_its_digits() {
+    for (turns, expected) in [
+        (
+            ["my mobile is 07700900123", "no it ends one two four"],
+            "07700900124",
+        ),
+        (
+            ["my mobile is 07700900123", "sorry the last digit is four"],
+            "07700900124",
+        ),
+        (["my mobile is 0770090012", "four"], "07700900124"),
+        (["my mobile is 4477009001", "two four"], "447700900124"),
+    ] {
+        assert!(
+            start_call(&turns).join_notes().contains(expected),
+            "{turns:?}"
+        );
+    }
+}
+
+#[test]
+fn reference_or_amount_reaches_a_note() {
+    for turns in [
+        &["my bike was stolen the crime reference is 4455667"][..],
+        &["do you need the crime reference it's 4455667"],
+        &["i have a crime reference", "4455667"],
+        &["i have a crime reference", "4455667", "the floor is ruined"],
+    ] {
+        assert!(
+            start_call(turns).join_notes().contains("4455667"),
+            "{turns:?}"
+        );
+    }
+    let call = start_call(&["do you need my account", "44556677", "the floor is ruined"]);
+    assert!(!call.join_notes().contains("4455667"));
+}
+
+#[test]
+fn detail_goes_to_the_claim_that_it_names() {
+    for turns in [
+        [
+            "i have another claim on a different policy",
+            "the fridge in the kitchen is ruined",
+        ],
+        [
+            SECOND_CLAIM,
+            "on the kitchen claim the fridge is ruined as well",
+        ],
+        [
+            SECOND_CLAIM,
+            "please add to the first claim that the fridge is ruined",
+        ],
+    ] {
+        let call = start_call(&turns);
+        let (notes, claim_id) = (call.join_notes(), &call.stand_in.list_facts()["claim"][0]);
+        assert!(
+            notes
+                .split('}')
+                .any(|note| note.contains("fridge") && note.contains(claim_id)),
+            "{turns:?}: {notes}"
+        );
+    }
+}
+
+#[test]
+fn policy_of_another_party_is_a_detail() {
+    for text in [
+        "the plumber's insurance policy is 5551234567",
+        "the other driver gave me policy number 5551234567",
+    ] {
+        let call = start_call(&[text]);
+        assert_eq!(call.plan.labels["policy"], "4155501234", "{text}");
+        assert!(call.join_notes().contains("5551234567"), "{text}");
+    }
+}
+
+#[test]
+fn agreement_beside_a_goodbye_opens_the_claim() {
+    for text in ["yes that's right thank you bye", "yes thanks i have to go"] {
+        let call = Conversation::new().play_turns(&[LOSS, POLICY_WORDS, text]);
+        assert_eq!(call.count_facts("claim"), 1, "{text}");
+    }
+}
+
+#[test]
+fn repeated_key_zero_transfers() {
+    for text in ["0 0", "hello 0"] {
+        for mut call in [Conversation::new(), start_call(&[])] {
+            call.run_step(Trigger::Keypad, text);
+            assert_eq!(call.plan.ending(), Ending::Transfer, "{text}");
+        }
+    }
+}
+
+#[test]
+fn payment_reference_is_repeated_on_request() {
+    for text in [
+        "pardon",
+        "can you repeat the reference",
+        "what was the reference",
+    ] {
+        let mut call = start_call(&[REQUEST]);
+        call.finish_action();
+        assert!(
+            call.play_turns(&[text])
+                .get_last_reply()
+                .contains("reference is"),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn loss_that_awaits_confirmation_reaches_the_claims_system() {
+    let loss = "my car was stolen and it was recovered with a smashed window";
+    for turns in [
+        &[][..],
+        &["and the bumper is smashed"],
+        &["can i speak to a person"],
+        &["yes"],
+    ] {
+        let call = (Conversation::new().play_turns(&[POLICY_WORDS, loss])).play_turns(turns);
+        let stored = call.join_notes() + &call.stand_in.list_facts()["description"].concat();
+        assert_eq!(stored.matches(loss).count(), 1, "{turns:?}");
+    }
+}
+
+#[test]
+fn end_of_a_long_description_reaches_a_note() {
+    let text = format!(
+        "{}and the piano is ruined",
+        "my bike was stolen ".repeat(110)
+    );
+    let call = Conversation::new().play_turns(&[POLICY_WORDS, &text]);
+    assert!(call.join_notes().contains("piano"));
+    assert!(
+        start_call(&[&format!("i have another claim {text}")])
+            .join_notes()
+            .contains("piano")
+    );
+}
+
+#[test]
+fn repeated_policy_number_is_no_phone_number() {
+    let call = start_call(&[POLICY_WORDS, REQUEST]);
+    assert!(call.is_offering() && !call.join_notes().contains("contact_number"));
+}
+
+#[test]
+fn phone_number_leaves_the_question_about_a_separate_loss_open() {
+    let call = start_call(&["my bike was stolen", "my mobile is 07700900123", "yes"]);
+    assert_eq!(call.count_facts("claim"), 2);
+}
