@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
-use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{RetryDeferred, record::Kind};
 use kiln_protocol::worker::{ToolResponse, ToolStatus};
 use kiln_protocol::{CallId, Timestamp};
 
@@ -229,7 +229,20 @@ impl Actions {
         None
     }
 
-    /// Returns the record of the outcome in `response`, or schedules a retry if it has none.
+    /// Applies a delay that the tool asked for at `time`.
+    pub fn defer_retry(&mut self, deferred: RetryDeferred, time: Timestamp) {
+        let pending = self
+            .pending
+            .iter_mut()
+            .find(|pending| pending.id == deferred.id);
+        if let Some(execution) = pending.and_then(|pending| pending.execution.as_mut()) {
+            execution.deadline = execution
+                .deadline
+                .max(time + to_duration(deferred.delay_ms));
+        }
+    }
+
+    /// Returns the record of `response`, and schedules a retry if it has no outcome.
     pub fn handle_response(
         &mut self,
         id: RequestId,
@@ -244,9 +257,12 @@ impl Actions {
                 _ if execution.request != Some(id) => continue,
                 ToolStatus::Retry => {
                     execution.schedule_retry(self.call_id, context);
-                    let delay = to_duration(response.retry_delay_ms().min(MAX_RETRY_DELAY_MS));
-                    execution.deadline = execution.deadline.max(context.now + delay);
-                    return None;
+                    let deferred = RetryDeferred {
+                        id: pending.id,
+                        delay_ms: response.retry_delay_ms().min(MAX_RETRY_DELAY_MS),
+                    };
+                    self.defer_retry(deferred, context.now);
+                    return (deferred.delay_ms > 0).then_some(Kind::RetryDeferred(deferred));
                 }
                 ToolStatus::Succeeded => ActionStatus::Succeeded,
                 ToolStatus::Rejected

@@ -138,6 +138,9 @@ impl Call {
             if is_line_open {
                 time.earliest = time.latest;
             }
+            if let Some(Kind::RetryDeferred(deferred)) = record.kind {
+                call.actions.defer_retry(deferred, time.earliest);
+            }
             call.consents.restore_storing_time(time.latest);
             call.silence.restore_fillers(record, time.latest, context);
             if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {

@@ -98,7 +98,7 @@ impl Lexicon {
     pub(super) fn find_trailing_number(&self, transcript: &str) -> TrailingNumber {
         let (mut number, mut unknown_count, mut precedes_unit) =
             (TrailingNumber::default(), 0, false);
-        for word in transcript.rsplit([' ', '-']) {
+        for word in transcript.rsplit([' ', '-', ',']) {
             let class = self.classify_word(word);
             let digit_count = match class {
                 WordClass::Digits(count) => count,

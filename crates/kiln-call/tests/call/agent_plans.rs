@@ -268,15 +268,21 @@ fn rejection_of_one_attempt_settles_only_an_action_without_an_earlier_attempt() 
 
 #[test]
 fn retry_waits_for_the_delay_that_the_tool_asks_for() {
-    let mut session = start_call();
-    session.host.rewrite_response = Box::new(|response| {
-        if let response::Kind::Tool(response) = response {
-            *response =
-                kiln_agent::ToolOutcome::RetryAfter(std::time::Duration::from_secs(40)).into();
+    for has_takeover in [false, true] {
+        let mut session = start_call();
+        session.host.rewrite_response = Box::new(|response| {
+            if let response::Kind::Tool(response) = response {
+                *response =
+                    kiln_agent::ToolOutcome::RetryAfter(std::time::Duration::from_secs(40)).into();
+            }
+        });
+        session.say_sentence("lookup");
+        session.wait_until(|session| session.host.stages.test_requests.len() == 1);
+        session.send_silence(10_000);
+        if has_takeover {
+            session.host.take_over(true, false);
         }
-    });
-    session.say_sentence("lookup");
-    session.wait_until(|session| session.host.stages.test_requests.len() == 1);
-    let wait_ms = session.wait_until(|session| session.host.stages.test_requests.len() == 2);
-    assert!((39_900..40_100).contains(&wait_ms), "{wait_ms} ms");
+        let wait_ms = session.wait_until(|session| session.host.stages.test_requests.len() == 2);
+        assert!((29_900..30_100).contains(&wait_ms), "{wait_ms} ms");
+    }
 }

@@ -30,6 +30,8 @@ fn only_a_number_of_known_length_is_protected() {
         ("four eight two one nine three oh", 8, 0, true),
         ("forty-eight twenty one double seven ninety", 8, 0, false),
         ("forty eight twenty", 8, 0, true),
+        ("it is 4,821", 0, 10, true),
+        ("4,821,951,775", 0, 10, false),
         ("abc 123", 0, 0, false),
         ("abc 123", 3, 10, false),
         ("january 3", 0, 10, false),
