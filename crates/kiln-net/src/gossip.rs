@@ -22,6 +22,7 @@ const REMOVAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Identity {
+    /// `is_down` means that the member will not return once it has stopped.
     member: Member,
     generation: u64,
 }
@@ -102,6 +103,21 @@ impl Gossip {
             .min(self.refresh_at)
     }
 
+    /// Tells the others whether to drop this node from their lists as soon as it is down. Returns whether that has changed.
+    pub(crate) fn set_removed(&mut self, is_removed: bool, transport: &mut Transport) -> bool {
+        let has_changed = self.foca.identity().member.is_down != is_removed;
+        if has_changed {
+            let mut identity = self.foca.identity().clone();
+            identity.member.is_down = is_removed;
+            identity.generation += 1;
+            if let Err(error) = self.foca.change_identity(identity, &mut self.runtime) {
+                tracing::debug!(%error, "cannot announce the removal");
+            }
+            self.send_messages(transport);
+        }
+        has_changed
+    }
+
     pub(crate) fn handle_message(&mut self, payload: &[u8]) {
         if let Err(error) = self.foca.handle_data(payload, &mut self.runtime) {
             tracing::debug!(%error, "ignoring a gossip message");
@@ -138,6 +154,11 @@ impl Gossip {
             self.timer_count += 1;
             self.timers.insert((now + delay, self.timer_count), timer);
         }
+        self.send_messages(transport);
+        has_changed.then(|| self.list_members(now))
+    }
+
+    fn send_messages(&mut self, transport: &mut Transport) {
         while let Some((peer, payload)) = self.runtime.to_send() {
             let connection = self
                 .connections
@@ -145,7 +166,6 @@ impl Gossip {
                 .or_insert_with_key(|address| transport.connect(address, Service::Gossip));
             transport.enqueue_message(*connection, |outbox| outbox.push_parts(&[payload]));
         }
-        has_changed.then(|| self.list_members(now))
     }
 
     fn iter_active(&self) -> impl Iterator<Item = &Member> {
@@ -185,7 +205,9 @@ impl Gossip {
                 .map(|member| (member.name.clone(), (member, now))),
         );
         self.known.retain(|_, (member, up_until)| {
-            member.role() == Role::Log || now - *up_until < REMOVAL_TIMEOUT
+            member.role() == Role::Log
+                || *up_until >= now
+                || (!member.is_down && now - *up_until < REMOVAL_TIMEOUT)
         });
         self.known
             .values()

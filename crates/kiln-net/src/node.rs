@@ -217,7 +217,15 @@ impl Node {
         if let Some(members) = members {
             self.set_members(members);
         }
-        self.transport.poll(deadline.min(membership_deadline))
+        self.transport.poll(deadline.min(membership_deadline))?;
+        // A node without work exits before its next poll.
+        let is_removed = self.is_removed();
+        if let Membership::Gossip(gossip) = &mut self.membership
+            && gossip.set_removed(is_removed, &mut self.transport)
+        {
+            self.flush();
+        }
+        Ok(())
     }
 
     /// Returns how long polls have waited for input since the last call, up to their deadlines.
@@ -294,5 +302,72 @@ impl Node {
         }
         self.members = list.members;
         self.transport.events.push_back(Event::MembersChanged);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_protocol::node::Role;
+
+    use super::*;
+
+    fn start_controller(name: &str, seeds: Vec<Member>) -> Node {
+        let options = NodeOptions {
+            member: Member {
+                name: name.into(),
+                role: Role::Controller.into(),
+                ..Member::default()
+            },
+            listen: Some("127.0.0.1:0".parse().unwrap()),
+            cluster: ClusterAccess {
+                seeds,
+                ..Default::default()
+            },
+        };
+        Node::start(options).unwrap()
+    }
+
+    /// Polls `nodes` until the first lists `up_count` members that are up.
+    fn wait_for_members(nodes: &mut [Node], up_count: usize) {
+        let deadline = read_clock() + std::time::Duration::from_secs(50);
+        while nodes[0]
+            .members()
+            .iter()
+            .filter(|member| !member.is_down)
+            .count()
+            != up_count
+        {
+            assert!(
+                read_clock() < deadline,
+                "members are {:?}",
+                nodes[0].members()
+            );
+            poll_nodes(nodes);
+        }
+    }
+
+    fn poll_nodes(nodes: &mut [Node]) {
+        for node in nodes {
+            node.poll(read_clock() + std::time::Duration::from_millis(5))
+                .unwrap();
+            while node.next_event().is_some() {}
+        }
+    }
+
+    #[test]
+    fn removed_controller_leaves_the_list_as_soon_as_it_is_down() {
+        let mut nodes = vec![start_controller("a", vec![])];
+        nodes.push(start_controller("b", vec![nodes[0].member().clone()]));
+        for _ in 0..2 {
+            wait_for_members(&mut nodes, 2);
+            nodes.reverse();
+        }
+        nodes[1]
+            .removal_signal
+            .store(SIGUSR1 as usize, Ordering::SeqCst);
+        (0..20).for_each(|_| poll_nodes(&mut nodes));
+        nodes.pop();
+        wait_for_members(&mut nodes, 1);
+        assert_eq!(nodes[0].members().len(), 1);
     }
 }
