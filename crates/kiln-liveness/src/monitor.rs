@@ -301,6 +301,20 @@ impl LinkMonitor {
         self.find_link(index)?.get_avoidance_reason(self.clock)
     }
 
+    /// Returns whether the link to the peer at `index` loses more packets than those of its peers.
+    pub fn is_lossy(&self, index: usize) -> bool {
+        (self.find_link(index))
+            .and_then(|link| link.results[PACKET_KIND_INDEX].get_avoidance_reason(self.clock))
+            .is_some()
+    }
+
+    /// Returns whether the peer at `index` has kept failing work for `duration`.
+    pub fn has_failed_for(&self, index: usize, duration: Duration) -> bool {
+        (self.find_link(index))
+            .and_then(|link| link.results[WORK_KIND_INDEX].find_lasting_fault(duration, self.clock))
+            .is_some()
+    }
+
     /// Describes the peer at `index` if it is `Down`, or has been avoided for 10 s.
     pub fn build_problem(&self, index: usize, peer_name: &str) -> Option<Problem> {
         let link = self.find_link(index)?;

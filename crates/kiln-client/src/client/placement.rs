@@ -1,5 +1,7 @@
 //! Chooses each call's controller, and moves calls off controllers that are slow or busier than others.
 
+use std::time::Duration;
+
 use kiln_liveness::{AvoidanceReason, Candidate, LinkState, Load, Purpose, place_call};
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{PacketCounts, RequestRelease, client_control};
@@ -12,6 +14,8 @@ use crate::call::{Identity, Move, State};
 const SCANS_PER_EVALUATION: usize = 100;
 /// The same for a call on a lossy link, which must not miss a pause of the agent.
 const SCANS_PER_LOSSY_EVALUATION: usize = 10;
+/// After this long with late audio, a call needs no room on another controller.
+const EVACUATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl<Id: Copy + Eq> Client<Id> {
     /// Records the loss in both directions of connection `id`. Calls leave a link that loses more
@@ -39,6 +43,11 @@ impl<Id: Copy + Eq> Client<Id> {
         let Identity::New { zone, .. } = call.identity else {
             return place_call(Purpose::Failover, candidates, &mut self.rng);
         };
+        // A refusal is better than a call on a controller that the others' calls are leaving.
+        let is_healthy = |other: &Candidate| other.state == LinkState::Healthy;
+        if self.list_candidates().iter().any(is_healthy) {
+            candidates.retain(is_healthy);
+        }
         // Reports can be stale, so one controller is asked whatever they say.
         let has_room = |other: &Candidate| self.connections[other.index].free_call_count > 0;
         if !call.tried_connections.is_empty() || candidates.iter().any(has_room) {
@@ -75,9 +84,14 @@ impl<Id: Copy + Eq> Client<Id> {
             }
             self.calls[index].pending_move = Move::None;
             let source_load = self.connections[route.connection_index].load;
+            // No audio passes a broken link, so even an overloaded controller is better.
+            let is_link_broken = reason == Some(AvoidanceReason::Slow)
+                || (reason == Some(AvoidanceReason::Failing)
+                    && self.monitor.is_lossy(route.connection_index));
+            let is_overdue =
+                (self.monitor).has_failed_for(route.connection_index, EVACUATION_TIMEOUT);
             let purpose = match self.monitor.get_state(route.connection_index) {
-                // No audio plays on a slow link, so even a full or overloaded controller is better.
-                LinkState::Slow if reason == Some(AvoidanceReason::Slow) => Purpose::Failover,
+                LinkState::Slow if is_link_broken || is_overdue => Purpose::Failover,
                 LinkState::Slow => Purpose::Evacuation,
                 _ if self.calls[index].owner_number.is_none() => continue,
                 LinkState::Healthy if source_load.compute_ratio() > total_load.compute_ratio() => {
@@ -85,10 +99,10 @@ impl<Id: Copy + Eq> Client<Id> {
                 }
                 _ => continue,
             };
-            let targets = candidates.iter().copied().filter(|target| {
-                matches!(purpose, Purpose::Failover)
-                    || !self.connections[target.index].is_overloaded
-            });
+            let targets = candidates
+                .iter()
+                .copied()
+                .filter(|target| is_link_broken || !self.connections[target.index].is_overloaded);
             let Some(target_index) = place_call(purpose, targets, &mut self.rng) else {
                 continue;
             };

@@ -192,3 +192,45 @@ fn call_leaves_a_controller_whose_late_acknowledgements_stop_its_audio() {
     assert_eq!(harness.controllers[0].streams.len(), 0);
     assert_eq!(harness.logs[0].frames.len(), 100);
 }
+
+#[test]
+fn new_call_is_refused_if_only_an_avoided_controller_has_room() {
+    let harness = &mut start_calls();
+    run_with_loss(harness, [0.2, 0.0, 0.0], 2000);
+    (1..3).for_each(|index| harness.controllers[index].capacity = 0);
+    run_with_loss(harness, [0.2, 0.0, 0.0], 500);
+    harness.open_calls(1);
+    harness.advance_ms(50);
+    assert_eq!(harness.list_outcomes(), [kiln_client::CallOutcome::Refused]);
+}
+
+#[test]
+fn call_without_audio_moves_to_a_full_controller() {
+    for is_lossy in [false, true] {
+        let harness = &mut Harness::new(3, 100);
+        let calls = harness.open_calls(1);
+        for controller in &mut harness.controllers[1..] {
+            (controller.limit, controller.is_overloaded) = (Some(0), is_lossy);
+        }
+        for _ in 0..200 {
+            let counts = PacketCounts {
+                sent_count: 5,
+                lost_count: is_lossy.into(),
+            };
+            harness.client.record_packets(0, [counts; 2]);
+            harness.controllers[0].frames.push(AgentFrame {
+                stream: 0,
+                epoch: Epoch::new(1, 1),
+                index: 0,
+                stamp_us: (harness.now - Duration::from_millis(200)).as_micros(),
+                audio: SILENCE,
+            });
+            harness.send_audio(&calls, 1);
+        }
+        assert_eq!(
+            harness.controllers[0].streams.len(),
+            0,
+            "is_lossy {is_lossy}"
+        );
+    }
+}
