@@ -357,17 +357,19 @@ mod tests {
     #[test]
     fn removed_controller_leaves_the_list_as_soon_as_it_is_down() {
         let mut nodes = vec![start_controller("a", vec![])];
-        nodes.push(start_controller("b", vec![nodes[0].member().clone()]));
-        for _ in 0..2 {
-            wait_for_members(&mut nodes, 2);
-            nodes.reverse();
+        let seeds = vec![nodes[0].member().clone()];
+        nodes.extend(["b", "c"].map(|name| start_controller(name, seeds.clone())));
+        for _ in 0..3 {
+            wait_for_members(&mut nodes, 3);
+            nodes.rotate_left(1);
         }
         nodes[1]
             .removal_signal
             .store(SIGUSR1 as usize, Ordering::SeqCst);
         (0..20).for_each(|_| poll_nodes(&mut nodes));
-        nodes.pop();
+        nodes.truncate(1);
         wait_for_members(&mut nodes, 1);
-        assert_eq!(nodes[0].members().len(), 1);
+        let names = nodes[0].members().iter().map(|member| &member.name);
+        assert_eq!(Vec::from_iter(names), ["a", "c"]);
     }
 }
