@@ -8,6 +8,8 @@ because an evacuation needs room too. Their audio missed the fence until the cal
 **Fix.** While any controller is healthy, a new call goes to a healthy one or is refused. A call leaves a link that is lossy and has late audio for any stable controller.
 After 2 s of late audio from another cause, it needs no room, but still avoids an overloaded controller.
 
+The same run then dropped none of 387. In both the generator was 60 ms late at p99, so their latencies are not valid.
+
 **Cost.** A cluster refuses calls sooner while it avoids a controller.
 
 **Tests.** `new_call_is_refused_if_only_an_avoided_controller_has_room`, `call_without_audio_moves_to_a_full_controller`.

@@ -214,3 +214,16 @@ fn baseline_utilization_is_not_charged_to_calls_but_counts_toward_the_target() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "more calls are admitted than fit")]
+fn known_issue_node_with_cpu_for_fewer_calls_than_the_minimum_limit_refuses_the_rest() {
+    let call_count = offer_ramp(1, |call_count| {
+        let sample = LoopSample {
+            run_share: call_count / 40.0,
+            ..Default::default()
+        };
+        (sample, None)
+    });
+    assert!(call_count <= 40, "more calls are admitted than fit");
+}
