@@ -130,6 +130,7 @@ impl Step<'_> {
     /// question neither answered it nor made a request.
     pub(super) fn repeat_separate_loss_question(&mut self, description: String) {
         let state = &mut *self.state;
+        state.has_unassigned_loss |= state.topics.contains(&Topic::Payout);
         if state.get_claim().is_none()
             || state.is_awaiting_result()
             || state.payout == Payout::Offered

@@ -134,7 +134,12 @@ impl Step<'_> {
                 Notice::Status | Notice::Cover | Notice::PayoutOutcome
             )
         });
-        if let Some(index) = index.filter(|_| self.state.has_several_losses)
+        let is_unheard = self.state.is_description_unheard
+            && self
+                .state
+                .get_claim()
+                .is_some_and(|claim| claim.is_existing);
+        if let Some(index) = index.filter(|_| self.state.has_several_losses || is_unheard)
             && !self.notices[..index].contains(&Notice::Description)
         {
             self.notices.retain(|notice| *notice != Notice::Description);

@@ -175,6 +175,7 @@ impl Step<'_> {
             // To the other questions, "no, that's fine" may decline the payout.
             || (Doubt::Unexplained.covers(doubt) && utterance.matches(Rule::Reassurance));
         if is_confirmed {
+            self.state.is_description_unheard &= doubt != Doubt::Claim;
             self.state.has_unfamiliar_words &= doubt != Doubt::Unexplained;
             self.state.doubts.retain(|other| !doubt.covers(*other));
             self.remark = "Thank you.".into();

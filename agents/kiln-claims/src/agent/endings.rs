@@ -61,7 +61,9 @@ impl Step<'_> {
                 Phase::ClaimOpen(_) | Phase::OpeningClaim => state.confirmation.is_some(),
                 _ => !self.is_claim_ready(),
             };
-        if ending == Ending::Transfer {
+        if ending == Ending::Transfer && utterance.matches(Rule::TransferObjection) {
+            return self.state.confirmation = Some(Confirmation::Transfer);
+        } else if ending == Ending::Transfer {
             self.state.transfer_request = redact_text(utterance);
         } else if self.closing == Closing::End(Ending::Transfer)
             || has_unassigned_loss
@@ -141,7 +143,7 @@ impl Step<'_> {
                 reply.text.ends_with(TRANSFER_ANNOUNCEMENT)
                     && (reply.heard_word_count as usize) < reply.text.split(' ').count()
             });
-        let is_objection = utterance.matches(Rule::OfferRefusal);
+        let is_objection = utterance.matches_any(&[Rule::OfferRefusal, Rule::TransferObjection]);
         let may_resume = match self.closing {
             Closing::NextQuestion | Closing::RepeatRequest => true,
             // The caller takes leave of the agent, not of the call.

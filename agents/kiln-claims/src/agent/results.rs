@@ -141,6 +141,7 @@ impl Step<'_> {
             claim.payment.is_some() || claim.is_payment_pending,
             claim.offer.is_some(),
         );
+        let is_existing = claim.is_existing;
         if is_paid || !has_offer {
             self.close_offer();
         }
@@ -163,9 +164,15 @@ impl Step<'_> {
                 }
                 (Topic::Payout, _) if has_offer => {
                     self.state.payout = Payout::Offered;
-                    if !self.state.other_claims.is_empty()
-                        && !self.state.doubts.contains(&Doubt::Claim)
-                    {
+                    let is_unheard = is_existing && self.state.is_description_unheard;
+                    if is_unheard && self.state.has_several_losses {
+                        push_unique(&mut self.state.doubts, Doubt::Claim);
+                    }
+                    let may_mean_other = std::mem::take(&mut self.state.has_unassigned_loss)
+                        || is_unheard
+                        || (is_existing && self.state.has_several_losses)
+                        || !self.state.other_claims.is_empty();
+                    if may_mean_other && !self.state.doubts.contains(&Doubt::Claim) {
                         self.add_notice(Notice::Description);
                     }
                 }

@@ -281,7 +281,11 @@ impl Step<'_> {
         self.state.rejected_claim_count += 1;
         self.remark = "Understood.".into();
         if self.state.rejected_claim_count > self.state.other_claims.len() {
-            self.state.rejected_claim_count = 0;
+            (
+                self.state.rejected_claim_count,
+                self.state.is_description_unheard,
+            ) = (0, false);
+            self.ask_about_separate_loss();
             return self.close_offer();
         }
         self.send_details();

@@ -37,6 +37,9 @@ pub struct State {
     /// The caller talked over the current claim's description, so cannot yet say that a loss differs.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_description_unheard: bool,
+    /// The caller went on without saying whether a loss is separate, so the next offer names its claim.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_unassigned_loss: bool,
     /// The yes-or-no question that ended the last reply.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) confirmation: Option<Confirmation>,

@@ -310,3 +310,64 @@ fn phone_number_leaves_the_question_about_a_separate_loss_open() {
     let call = start_call(&["my bike was stolen", "my mobile is 07700900123", "yes"]);
     assert_eq!(call.count_facts("claim"), 2);
 }
+
+#[test]
+fn claim_is_named_before_its_offer_if_the_caller_may_mean_another_loss() {
+    for loss in [
+        "my bike was stolen",
+        "my television is smashed",
+        "my kitchen is ruined",
+    ] {
+        let mut call = start_call(&[]).redial().play_turns(&[POLICY_WORDS, loss]);
+        call.interrupt_reply(5);
+        let call = call.play_turns(&[REQUEST]);
+        assert!(call.get_last_reply().contains(LOSS), "{loss}");
+        assert_eq!(call.is_offering(), loss.contains("kitchen"), "{loss}");
+        if !call.is_offering() {
+            assert_eq!(
+                call.play_turns(&["no", "yes", loss]).count_facts("claim"),
+                2
+            );
+        }
+    }
+    assert!(
+        start_call(&["my bike was stolen", REQUEST])
+            .get_last_reply()
+            .contains(LOSS)
+    );
+}
+
+#[test]
+fn doubted_or_foreign_claim_opens_none() {
+    for text in [
+        "i don't think i need another claim",
+        "i have another claim with aviva",
+    ] {
+        assert_eq!(
+            start_call(&[text, "the floor is ruined"]).count_facts("claim"),
+            1,
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn objection_to_a_transfer_gets_a_question() {
+    for objection in [
+        "no don't transfer me",
+        "actually no",
+        "no stop",
+        "i don't want to be transferred",
+    ] {
+        let joined_call = start_call(&[&format!("can i speak to a person {objection}")]);
+        let mut call = start_call(&["can i speak to a person"]);
+        call.interrupt_reply(5);
+        call.say_turn(objection);
+        for call in [joined_call, call] {
+            assert!(
+                call.get_last_reply().ends_with("speak to a colleague?"),
+                "{objection}"
+            );
+        }
+    }
+}

@@ -377,3 +377,17 @@ fn closed_account_in_the_answer_about_a_cancellation_transfers() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "a contested payout has no refusal")]
+fn known_issue_hang_up_before_the_answer_suspends_every_earlier_payout() {
+    let call = Conversation::new().play_turns(&[POLICY_WORDS, LOSS, "my bike was stolen", "yes"]);
+    let mut call = (call.redial()).play_turns(&[POLICY_WORDS, "please cancel the payment"]);
+    call.input.is_closing = Some(true);
+    call.run_step(Trigger::ActionResult, "");
+    assert_eq!(
+        call.cancelled_keys.len(),
+        2,
+        "a contested payout has no refusal"
+    );
+}
