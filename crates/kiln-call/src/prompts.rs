@@ -58,6 +58,11 @@ pub struct Prompts {
 }
 
 impl Prompts {
+    /// Returns whether no prompt has audio, as until an agent's prompts are synthesized.
+    pub(crate) fn is_empty(&self) -> bool {
+        (PromptKind::ALL.into_iter()).all(|kind| self.get_prompt(kind).audio.is_empty())
+    }
+
     /// Replaces the prompt of `kind`.
     pub fn set_prompt(&mut self, kind: PromptKind, prompt: Prompt) {
         self.prompts[kind as usize] = prompt;

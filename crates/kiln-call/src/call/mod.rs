@@ -347,7 +347,12 @@ impl Call {
     }
 
     fn advance_conversation(&mut self, context: &mut Context) {
-        if let Some(kind) = self.pending_prompt.take()
+        if self.pending_prompt.is_some() && context.prompts.is_empty() {
+            // A new owner may get the agent's prompts after its calls. A turn makes the prompt obsolete.
+            let has_turn = self.history.iter_turn_utterances().next().is_some();
+            self.pending_prompt.take_if(|_| has_turn);
+            self.wakeup.wake_at_frame(self.line.frame_count + 1);
+        } else if let Some(kind) = self.pending_prompt.take()
             && self.due_prompt.get_unstarted_kind().is_none()
         {
             self.queue_prompt(kind, context);

@@ -39,6 +39,8 @@ pub(super) struct Silence {
     missed_answer: Option<Wait>,
     /// The caller was asked to repeat late words, and still has time to.
     pub is_repetition_awaited: bool,
+    /// A request for consent was repeated since the caller's last words.
+    has_repeated_request: bool,
     /// Prompts since the caller's last words or the last reply.
     reprompt_count: u32,
     /// When the first filler since the last reply audio was due.
@@ -52,6 +54,7 @@ pub(super) struct Silence {
 impl Silence {
     pub fn note_words(&mut self) {
         self.is_repetition_awaited = false;
+        self.has_repeated_request = false;
         self.missed_answer = None;
         self.reprompt_count = 0;
     }
@@ -218,6 +221,10 @@ impl Call {
             .map(|delay_ms| delay_ms.clamp(1_000, MAX_REPROMPT_DELAY_MS));
         let mut due = silent_since
             + to_duration(planned_delay_ms.unwrap_or(context.settings.reprompt_delay_ms));
+        // Equal waits would never let a slower caller answer.
+        if self.silence.has_repeated_request && self.is_consent_unanswered(context) {
+            due += to_duration(context.settings.reprompt_delay_ms / 2);
+        }
         // What the line lost while the agent was speaking was not an answer.
         let missed_answer = (self.silence.missed_answer)
             .filter(|wait| self.line.estimate_time(wait.start_frame) >= self.playout.next_due);
@@ -246,6 +253,7 @@ impl Call {
         self.silence.missed_answer = None;
         context.metrics.reprompts += 1;
         if self.is_consent_unanswered(context) {
+            self.silence.has_repeated_request = true;
             self.repeat_request(ConsentStepKind::Request, context);
             return None;
         }

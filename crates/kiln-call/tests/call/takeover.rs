@@ -213,3 +213,24 @@ fn repeated_takeovers_do_not_keep_a_request_to_repeat_ahead_of_a_reply() {
     }
     assert_contains(&session.get_heard_text(start), "happened?");
 }
+
+#[test]
+fn greeting_waits_until_the_new_owner_has_the_prompts() {
+    for has_spoken in [false, true] {
+        let mut session = Session::open();
+        session.wait_for_words("Hello,");
+        let prompts = std::mem::take(&mut session.host.context.prompts);
+        session.host.take_over(true, false);
+        if has_spoken {
+            session.take_turn("hello");
+        }
+        session.send_silence(1_000);
+        session.host.context.prompts = prompts;
+        let start = session.get_time();
+        session.send_silence(1_500);
+        assert_eq!(
+            session.get_heard_text(start).starts_with("Hello, Kinross"),
+            !has_spoken
+        );
+    }
+}

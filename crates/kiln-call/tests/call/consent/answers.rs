@@ -272,3 +272,12 @@ fn hold_restarts_when_the_answer_continues_after_a_long_pause() {
     session.say_sentence("no");
     assert_eq!(session.settle_call(), [Refused]);
 }
+
+#[test]
+fn caller_who_needs_longer_than_the_reprompt_delay_can_answer_the_repetition() {
+    let mut session = start_after_request();
+    assert_eq!(session.listen_to_reply(), REQUEST);
+    session.send_silence(6_500);
+    session.say_sentence("yes");
+    assert_eq!(session.settle_call(), [ActionStatus::Succeeded]);
+}
