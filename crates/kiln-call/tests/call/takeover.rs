@@ -234,3 +234,24 @@ fn greeting_waits_until_the_new_owner_has_the_prompts() {
         );
     }
 }
+
+/// A clause plays before the record of its words' frames is durable.
+#[test]
+#[should_panic(expected = "heard words were played again")]
+fn known_issue_words_that_played_in_a_log_outage_are_not_repeated() {
+    let mut session = Session::start_with_open_claim();
+    let start = session.get_time();
+    session.say_sentence("the floor is ruined");
+    session.wait_for_words("Thank you,");
+    session.host.sync_delay = Duration::from_secs(60);
+    session.wait_for_words("those details");
+    session.host.sync_delay = Duration::from_millis(10);
+    session.host.take_over(false, false);
+    session.wait_for_words("else?");
+    let text = session.get_heard_text(start);
+    assert_eq!(
+        text.matches("those details").count(),
+        1,
+        "heard words were played again"
+    );
+}
