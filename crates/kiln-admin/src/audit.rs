@@ -6,7 +6,7 @@ use kiln_consent::sequence::{
     Obstacle, check_append, find_effective_release, get_known_length, is_same_action,
 };
 use kiln_protocol::CallId;
-use kiln_protocol::record::{CloseReason, Record, record::Kind};
+use kiln_protocol::record::{Record, record::Kind};
 use kiln_protocol::sequence::{Entry, EntryKind};
 use serde::{Deserialize, Serialize};
 
@@ -78,10 +78,6 @@ impl Admin {
         let is_closed = records
             .last()
             .is_some_and(|record| matches!(record.kind, Some(Kind::CallClosed(_))));
-        let close_reason = records.iter().find_map(|record| match &record.kind {
-            Some(Kind::LineClosed(closed)) => Some(closed.reason()),
-            _ => None,
-        });
         let duration_ms = to_milliseconds(records.last().map_or(0, |record| record.frame_count));
         let is_batch_due =
             kiln_net::read_unix_ms() >= call_id.unix_ms() + duration_ms + BATCH_DELAY_MS;
@@ -100,9 +96,6 @@ impl Admin {
             );
             // Until the log closes, a gateway may still deliver the caller's last words.
             action.needs_audio_review |= !is_closed && !action.is_sent;
-            // After any other ending, the caller may have gone on to withdraw.
-            action.needs_audio_review |=
-                close_reason != Some(CloseReason::CallerHungUp) && !action.is_sent;
             action.needs_audio_review &= action.state == ActionState::Parked;
             action.is_batch_eligible = is_batch_due
                 && !self.may_lack_later_calls(call_id)?

@@ -31,6 +31,8 @@ const ROLLBACK: &str = "rollback-";
 const UNCHECKED_ERASURE: &str = "unchecked-";
 /// The collection and the name of a document that is rewritten after each restore.
 const RESTORE_STAMP: &str = "restore";
+/// Precedes a log group, its slot and the time at which that was removed without calls.
+const REMOVAL: &str = "removal-";
 /// The content is a [`RestoreLoss`].
 const LOSS: &str = "loss-";
 
@@ -93,6 +95,15 @@ impl RestoreGuard {
     pub(crate) fn is_erased(&self, call_id: CallId) -> bool {
         (self.get_directory())
             .is_ok_and(|directory| directory.join(format!("{ERASURE}{call_id}")).exists())
+    }
+
+    /// Records that a slot has left the cluster, unless it may still hold calls.
+    pub fn record_slot_removal(&self, group: u16, slot: u8) -> Result<(), Error> {
+        if self.archive.is_slot_active(group, slot)? {
+            return Ok(());
+        }
+        let name = format!("{REMOVAL}{group}-{slot}-{}", kiln_net::read_unix_ms());
+        self.record_decision(&name, Vec::new())
     }
 
     pub(crate) fn record_revocation(&self, token_hash: &str) -> Result<(), Error> {
@@ -218,6 +229,8 @@ impl RestoreGuard {
             let append = Append::decode(content)
                 .map_err(|error| Error::Decode(format!("{COLLECTION}/{name}: {error}")))?;
             self.archive.append_to_sequence(&append)?;
+        } else if let Some((group, slot)) = parse_removed_slot(name) {
+            self.archive.deactivate_slot(group, slot)?;
         } else if name.starts_with(ROLLBACK) {
             // A backup may have a manifest without its marker and its change list.
             (self.archive).replace_document(
@@ -300,6 +313,11 @@ impl RestoreGuard {
 
 fn parse_names<T: FromStr>(names: &BTreeSet<String>, prefix: &str) -> impl Iterator<Item = T> {
     (names.iter()).filter_map(move |name| name.strip_prefix(prefix)?.parse().ok())
+}
+
+fn parse_removed_slot(name: &str) -> Option<(u16, u8)> {
+    let mut fields = name.strip_prefix(REMOVAL)?.split('-');
+    Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?))
 }
 
 fn read_cursors(directory: &Path) -> io::Result<Cursors> {

@@ -108,6 +108,11 @@ impl Archive {
         })
     }
 
+    /// Returns whether the slot's replica may hold calls.
+    pub fn is_slot_active(&self, group: u16, slot: u8) -> Result<bool, Error> {
+        Ok(allow_missing(self.get_modified_unix_ms(&build_active_path(group, slot)))?.is_some())
+    }
+
     /// Records that a replica has stopped without calls.
     pub fn deactivate_slot(&self, group: u16, slot: u8) -> Result<(), Error> {
         self.delete_object(&build_active_path(group, slot))

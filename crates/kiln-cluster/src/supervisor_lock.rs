@@ -1,5 +1,6 @@
 //! The lock file by which commands find a machine's supervisor.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -29,6 +30,18 @@ pub fn find_supervisor(config: &ClusterConfig, host: Option<&str>) -> Option<Pid
         Ok(file) => file.try_lock_shared().err().and_then(|_| read_pid(&path)),
         Err(_) => find_holder_of_deleted_file(&path),
     }
+}
+
+/// Returns the names of this process's environment variables that the supervisor of `host` lacks.
+pub fn list_uninherited_variables(config: &ClusterConfig, host: Option<&str>) -> Vec<OsString> {
+    let read_environment = |pid: Pid| Process::new(pid.as_raw_pid()).ok()?.environ().ok();
+    let Some(environment) = find_supervisor(config, host).and_then(read_environment) else {
+        return Vec::new();
+    };
+    let names = std::env::vars_os().map(|(name, _)| name);
+    names
+        .filter(|name| !environment.contains_key(name))
+        .collect()
 }
 
 /// Finds the `kiln cluster run` process that still has the deleted file at `path` open.

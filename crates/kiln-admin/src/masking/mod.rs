@@ -117,11 +117,15 @@ impl Mask {
                 || mask.repeats_secret(&spoken.number.digits)
         });
         mask.explained_numbers.extend(harmless);
+        let mut joined_digits = String::new();
         for spoken in spoken_numbers {
             mask.frames.push(spoken.frames);
             mask.has_late_secret |= spoken.is_late;
+            joined_digits += &spoken.number.digits;
             mask.secrets.push(spoken.number.digits);
         }
+        // The agent may read several groups back as one number.
+        mask.secrets.push(joined_digits);
         mask
     }
 
@@ -197,7 +201,7 @@ impl Mask {
             && self.secrets.iter().any(|secret| {
                 secret == digits
                     || (digits.len() >= MIN_FRAGMENT_DIGITS && secret.contains(digits))
-                    || (secret.len() >= MIN_UNEXPLAINED_DIGITS && digits.contains(secret))
+                    || (secret.len() >= MIN_FRAGMENT_DIGITS && digits.contains(secret))
             })
     }
 

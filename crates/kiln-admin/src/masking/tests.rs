@@ -266,3 +266,19 @@ fn known_issue_number_whose_digits_are_all_misrecognized_is_silenced() {
     let mask = Mask::new(&build_records("the security code is kevin tea kevin"));
     assert!(!mask.frames.is_empty(), "the utterance is audible");
 }
+
+#[test]
+fn read_back_that_joins_masked_groups_is_masked() {
+    for (dialogue, expected) in [
+        (
+            "my bank account|6138|and then it is 2957|i have 61382957?",
+            "my bank account|#|and then it is #|i have #?",
+        ),
+        (
+            "sort code|73|and then it is 92|i have 7392?|and then it is 58",
+            "sort code|#|and then it is #|i have #?|and then it is #",
+        ),
+    ] {
+        assert_eq!(mask_dialogue(dialogue), expected);
+    }
+}

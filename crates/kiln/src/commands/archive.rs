@@ -85,8 +85,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
                 reader.list_unconfigured_groups()?.contains(&group),
                 "log group {group} is in the cluster file or holds no calls"
             );
-            (0..ZONE_COUNT as u8)
-                .try_for_each(|slot| reader.archive().deactivate_slot(group, slot))?;
+            let guard =
+                kiln_admin::RestoreGuard::new(reader.archive().clone(), &config.get_data_path(""));
+            for slot in 0..ZONE_COUNT as u8 {
+                reader.archive().deactivate_slot(group, slot)?;
+                guard.record_slot_removal(group, slot)?;
+            }
             Ok(ExitCode::SUCCESS)
         }
     }

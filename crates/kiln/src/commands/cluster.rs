@@ -116,7 +116,11 @@ pub(crate) fn run(
         Command::Run { inherits_ports } => supervise_nodes(&load_checked()?, host, inherits_ports)?,
         // The host's supervisor shows that `--host` is valid, even if the file no longer has it.
         Command::Reload => reload_cluster(&Cluster::load(config.find_path()?)?, host)?,
-        Command::Restart => load_checked()?.restart_nodes(host, print_restart)?,
+        Command::Restart => {
+            let cluster = load_checked()?;
+            check_node_environment(&cluster.config, host)?;
+            cluster.restart_nodes(host, print_restart)?
+        }
         Command::Check => println!("{} is valid.", load_checked()?.config.path.display()),
         Command::Certificates { output_directory } => {
             kiln_net::generate_certificates(&output_directory)?
@@ -137,6 +141,7 @@ fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
             crate::nodes::console::check_certificate(&crate::nodes::NodeContext { config, spec })?;
         }
     }
+    check_node_environment(&cluster.config, host)?;
     cluster.check_moved_nodes(host)?;
     let outdated_nodes = cluster.list_outdated_nodes(host)?;
     cluster.check_authority(&outdated_nodes)?;
@@ -145,6 +150,27 @@ fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
     println!("Added nodes are starting and removed nodes are draining.");
     cluster.restart_listed_nodes(host, &outdated_nodes, print_restart)?;
     cluster.wait_until_started(&added_nodes, READY_TIMEOUT)
+}
+
+/// Nodes inherit the supervisor's environment, so the settings must be valid without the other variables.
+fn check_node_environment(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
+    let mut command = std::process::Command::new(find_program_path()?);
+    command
+        .args(["cluster", "check", "--config"])
+        .arg(&config.path)
+        .env_remove("KILN_HOST");
+    for name in kiln_cluster::list_uninherited_variables(config, host) {
+        command.env_remove(name);
+    }
+    let output = command.output()?;
+    ensure!(
+        output.status.success(),
+        "{}; the nodes have the supervisor's environment, which changes only with `kiln cluster down` and `up`",
+        String::from_utf8_lossy(&output.stderr)
+            .trim()
+            .trim_start_matches("error: ")
+    );
+    Ok(())
 }
 
 /// Returns the path by which this program was started. Its symbolic links stay unresolved, because an

@@ -47,5 +47,6 @@ fn run_replica(context: &NodeContext) -> Result<()> {
     kiln_log::check_not_retired(&settings, &archive, &member)?;
     let node = context.start_node()?;
     super::replica_jobs::spawn_jobs(context)?;
-    Ok(kiln_log::run(settings, &archive, node)?)
+    kiln_log::run(settings, &archive, node)?;
+    super::replica_jobs::record_removal(context)
 }

@@ -49,6 +49,19 @@ pub(super) fn spawn_jobs(NodeContext { config, spec }: &NodeContext) -> Result<(
     spawn_retention_job(config.clone())
 }
 
+/// After a drain, keeps a restore from reviving a replica that the cluster file no longer has.
+pub(super) fn record_removal(NodeContext { config, spec }: &NodeContext) -> Result<()> {
+    if let NodeKind::Log { group } = spec.kind
+        && let Ok(current) = ClusterConfig::load_unchecked(&config.path)
+        && current.iter_nodes().all(|node| node.kind != spec.kind)
+    {
+        let archive = Archive::open(&config.load_archive_settings()?)?;
+        RestoreGuard::new(archive, &config.get_data_path(""))
+            .record_slot_removal(group, spec.zone as u8)?;
+    }
+    Ok(())
+}
+
 fn spawn_erasure_job(config: ClusterConfig, guard: RestoreGuard) -> Result<()> {
     let (mut is_console_absent, mut checked_ids) = (create_console_probe(&config), BTreeSet::new());
     spawn_job("erasure", move || {

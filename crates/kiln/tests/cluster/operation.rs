@@ -362,3 +362,30 @@ fn removal_of_a_worker_outdates_the_others_of_its_stage_and_zone() {
         ["tts-z0m0-0"]
     );
 }
+
+#[test]
+fn reload_refuses_a_setting_whose_variable_the_supervisor_lacks() {
+    let directory = start_cluster();
+    let mut text = std::fs::read_to_string(directory.get_config_path()).unwrap();
+    text += "[agent.assistant.language_model]
+        url = 'http://127.0.0.1:1/v1'
+        model = 'test'
+        api_key_env = 'TEST_MODEL_KEY'
+        instructions = 'Answer briefly.'
+        prompts.greeting = 'Hello.'";
+    std::fs::write(directory.get_config_path(), text).unwrap();
+    let run_command = |name| {
+        directory
+            .build_command(&[name])
+            .env("TEST_MODEL_KEY", "key")
+            .output()
+            .unwrap()
+    };
+    let output = run_command("check");
+    assert!(output.status.success(), "{output:?}");
+    let output = run_command("reload");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("TEST_MODEL_KEY"),
+        "{output:?}"
+    );
+}

@@ -125,6 +125,14 @@ fn log_group_that_is_dropped_without_a_drain_is_reported() {
                 && directory.run_command("cluster status").status.success()
         });
     }
+    // A restore brings back the drained group's entries, and loses the record of its removal.
+    let list_removals =
+        "find .kiln/data/archive/documents -name 'removal-2-*' ! -name '*#*' || true";
+    wait_until(|| run_script(&directory, list_removals).lines().count() == 3);
+    (0..3).for_each(|slot| archive.activate_slot(2, slot).unwrap());
+    run_script(&directory, &format!("rm $({list_removals})"));
+    wait_until(|| archive.list_active_groups().unwrap() == [0, 1]);
+
     kill_process(supervisor, Signal::KILL).unwrap();
     set_groups(&[0]);
     wait_until(|| directory.run_command("cluster up").status.success());
