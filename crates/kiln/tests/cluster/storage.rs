@@ -321,3 +321,20 @@ fn call_of_a_removed_log_group_is_listed_and_is_archived_after_a_supervisor_cras
     wait_until(|| archive.has_manifest(call_id).unwrap());
     wait_until(|| archive.list_active_groups().unwrap() == [0]);
 }
+
+#[test]
+#[should_panic(expected = "the other cluster's controller answers")]
+fn known_issue_host_without_the_mount_is_refused_by_another_cluster_with_its_archive_path() {
+    let directory = ClusterDirectory::new();
+    run_script(&directory, "mkdir shared");
+    let path = directory.0.path().join("shared");
+    let _ports = directory.write_config(&[&format!("archive.directory={}", path.display())]);
+    let unmounted = kiln_cluster::Cluster::load(&directory.get_config_path()).unwrap();
+    run_script(&directory, "touch shared/kiln-archive");
+    let mut node = directory.spawn_command("controller --name=controller-z0m0-0");
+    wait_until(|| read_status(&directory).1.contains("not ready"));
+    let has_answered = (0..20).any(|_| !unmounted.fetch_status().unwrap().members.is_empty());
+    node.kill().unwrap();
+    node.wait().unwrap();
+    assert!(!has_answered, "the other cluster's controller answers");
+}
