@@ -278,6 +278,7 @@ impl Call {
 
     pub fn update_hold(&mut self, now: Timestamp, context: &mut Context) {
         let Media::Rtp(session, _) = &mut self.media else {
+            self.timeline.logs_input_on_hold = true;
             return self.timeline.set_hold(now, self.is_ringing_transfer_target);
         };
         // A leg's first frame must show that the carrier has moved, and a hold generates frames.

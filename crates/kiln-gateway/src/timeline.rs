@@ -262,6 +262,9 @@ impl Timeline {
         let mut flags = flags | self.playout_flags | std::mem::take(&mut self.pending_flags);
         if self.is_on_hold() {
             flags |= CallerFrame::ON_HOLD;
+            if self.logs_input_on_hold && audio == [audio[0]; FRAME_BYTES] {
+                flags |= CallerFrame::SUPPRESSED;
+            }
         }
         if flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS) == 0
             && self.playout_report_expires_at.take().is_some()

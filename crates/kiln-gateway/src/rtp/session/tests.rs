@@ -685,3 +685,20 @@ fn reception_report_counts_from_any_port_of_the_carrier_and_anywhere_in_a_compou
         assert_eq!(has_loss, expected, "{source}");
     }
 }
+
+#[test]
+fn empty_frames_tell_a_ringing_transfer_from_a_hold_by_the_carrier() {
+    for (is_held_by_carrier, expected) in [(false, CallerFrame::SUPPRESSED), (true, 0)] {
+        let mut call = TestCall::new(build_parameters_for(NEGOTIATED, is_held_by_carrier));
+        call.session.set_hold(call.now, true, &mut call.timeline);
+        call.timeline.handle_timeout(call.now);
+        call.run_frames(10, &[(NEGOTIATED, 0xFF)]);
+        let mut flags = Vec::from_iter(
+            call.take_flags()
+                .iter()
+                .map(|flags| flags & CallerFrame::SUPPRESSED),
+        );
+        flags.dedup();
+        assert_eq!(flags, [expected]);
+    }
+}
