@@ -391,7 +391,8 @@ fn request_for_a_dialog_that_may_have_moved_does_not_end_it() {
     let (mut carrier, _) = start_call(&cluster, &gateways[0]);
     let mut other_carrier = Carrier::new(gateways[0].sip_address);
     other_carrier.to_header += ";tag=previous-process";
-    other_carrier.sequence = 100;
+    // The branch comes from the sequence number, and must differ from all of `carrier`'s.
+    other_carrier.sequence = 1_000_000;
     // The gateway logs suppressed frames in real time.
     let mut is_ended = || {
         other_carrier
