@@ -103,6 +103,8 @@ pub(crate) struct Call {
     sent_frame_count: u32,
     has_carrier_state: bool,
     has_copy: bool,
+    /// The received frames after which a copy of the call at this gateway has bridged the move.
+    handover_frame_count: Option<u32>,
     /// See `SourceState::is_speech_interrupted`.
     pub is_speech_interrupted: bool,
     /// The value of `sent_frame_count` at a save of the carrier state that is not yet durable.
@@ -144,6 +146,7 @@ impl Call {
             sent_frame_count: 0,
             has_carrier_state: false,
             has_copy: false,
+            handover_frame_count: None,
             is_speech_interrupted: false,
             unsaved_state_position: None,
             caller_silence: Duration::MAX,
@@ -371,9 +374,13 @@ impl Call {
             }
             if frame.flags & (CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD)
                 == 0
-                && let Some((Ending::Retired, due_at)) = &mut self.ending
             {
-                *due_at = now + IDLE_TIMEOUT;
+                if let Some((Ending::Retired, due_at)) = &mut self.ending {
+                    *due_at = now + IDLE_TIMEOUT;
+                }
+                if let Some(count) = &mut self.handover_frame_count {
+                    *count = count.saturating_sub(1);
+                }
             }
             if frame.flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS) != 0
                 && self.media.may_have_caused_loss(now)

@@ -11,7 +11,7 @@ use kiln_protocol::node::NodeStatus;
 use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
@@ -526,10 +526,20 @@ impl Gateway {
         // The copies protect their calls for as long as the drain has other work.
         let ends_copies =
             report.is_draining && self.calls.iter().all(|(_, call)| call.is_redundant());
+        // A copy at the owner's gateway protects nothing. The carrier starts another once it ends.
+        let moved_call_ids: FxHashSet<_> = (self.calls.iter_mut())
+            .filter_map(|(_, call)| call.poll_completed_move())
+            .collect();
+        let is_useless_copy = |call: &Call| {
+            call.is_redundant()
+                && call
+                    .get_call_id()
+                    .is_some_and(|id| moved_call_ids.contains(&id))
+        };
         let is_probe_due = self.carrier_silence.poll_probe();
         let is_partitioned = self.isolation.is_partitioned();
         self.update_due_calls(Timestamp::MAX, |call, context| {
-            if ends_copies {
+            if ends_copies || is_useless_copy(call) {
                 call.release_copy(now);
             } else if is_partitioned && !call.is_redundant() {
                 call.redirect_stream(now);

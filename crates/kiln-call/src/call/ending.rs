@@ -57,6 +57,17 @@ impl Phase {
         }
     }
 
+    fn is_failure_transfer(self) -> bool {
+        matches!(
+            self,
+            Self::Apologizing { .. }
+                | Self::Ending {
+                    reason: CloseReason::PlatformFailure,
+                    ..
+                }
+        )
+    }
+
     pub fn is_line_closed(self) -> bool {
         matches!(self, Self::LineClosed(_) | Self::Closed)
     }
@@ -65,6 +76,13 @@ impl Phase {
 impl Call {
     /// Handles the client's report that the caller is gone, after the last frame. Idempotent.
     pub fn handle_close(&mut self, reason: CloseReason, context: &mut Context) {
+        // The gateway that learns of a transfer's success may not know its cause.
+        let reason = match reason {
+            CloseReason::Transferred if self.phase.is_failure_transfer() => {
+                CloseReason::PlatformFailure
+            }
+            _ => reason,
+        };
         self.close_line(reason, context);
         self.advance_state(context);
     }
@@ -83,7 +101,12 @@ impl Call {
             Phase::Talking => self.history.ending == Ending::Transfer,
             _ => false,
         };
-        if is_expected {
+        if self.phase.is_failure_transfer()
+            && std::mem::replace(&mut self.has_continued_after_failure, true)
+        {
+            // The cause persists, so the client apologizes and hangs up.
+            self.handle_close(CloseReason::PlatformFailure, context);
+        } else if is_expected {
             self.append_record(Kind::TransferFailed(TransferFailed {}), context);
             // The wait for the next stream starts now.
             self.last_frame_at = context.now;

@@ -88,6 +88,8 @@ pub struct Call {
     due_prompt: DuePrompt,
     /// The owner's stream has stopped, and no other has followed.
     has_stream_stopped: bool,
+    /// A transfer after a platform failure has failed in this term.
+    has_continued_after_failure: bool,
     /// A prompt to queue once the client is streaming.
     pending_prompt: Option<PromptKind>,
 }
@@ -149,6 +151,7 @@ impl Call {
             repeat_requests: RepeatRequests::default(),
             due_prompt: DuePrompt::default(),
             has_stream_stopped: false,
+            has_continued_after_failure: false,
             pending_prompt: None,
         }
     }

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kiln_protocol::Timestamp;
-use kiln_protocol::record::CloseReason;
 
 use super::{Call, Context, Phase};
 use crate::leg::Command;
@@ -55,9 +54,7 @@ impl Call {
     fn fail_transfer(&mut self, now: Timestamp, context: &mut Context) {
         self.is_ringing_transfer_target = false;
         self.update_hold(now, context);
-        if self.phase == Phase::Transferring(CloseReason::PlatformFailure) {
-            self.close(now, context, CloseReason::PlatformFailure);
-        } else if self.is_open() {
+        if self.is_open() {
             self.phase = Phase::Active;
             context
                 .driver

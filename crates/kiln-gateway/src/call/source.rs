@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{SourceRole, SourceState};
 use kiln_protocol::record::CloseReason;
+use kiln_protocol::{CallId, Timestamp};
 
 use super::{Call, Context, Phase};
 use crate::leg::{CallSource, LegEvent, LegOutcome, Ownership};
@@ -12,6 +12,8 @@ use crate::media::Media;
 
 /// After the carrier has moved, its last audio has arrived once none does for this long.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_millis(150);
+/// A new owner feeds the log by the time that it has received this many frames (2 s).
+const HANDOVER_FRAME_COUNT: u32 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
@@ -66,6 +68,17 @@ impl Call {
         }
     }
 
+    pub fn get_call_id(&self) -> Option<CallId> {
+        Some(self.credentials.as_ref()?.call_id)
+    }
+
+    /// Returns the id of a SIP call once, when its move to this gateway is complete.
+    pub fn poll_completed_move(&mut self) -> Option<CallId> {
+        self.handover_frame_count.take_if(|count| *count == 0)?;
+        self.get_call_id()
+            .filter(|_| matches!(self.media, Media::Rtp(..)))
+    }
+
     /// Tells the carrier to stop a copy, and ends the source once its audio has stopped.
     pub fn release_copy(&mut self, now: Timestamp) {
         self.redirect_stream(now);
@@ -103,6 +116,7 @@ impl Call {
                 carrier_state: state.carrier_state.clone().unwrap_or_default(),
             });
             context.metrics.adopted_count += u64::from(ownership.is_some());
+            self.handover_frame_count = ownership.is_some().then_some(HANDOVER_FRAME_COUNT);
             self.cancel_apology(context);
             if let Media::Rtp(session, _) = &mut self.media {
                 session.set_sending(role.serves_caller());
@@ -136,9 +150,10 @@ impl Call {
             // The closing handshake delivers any audio that is still in flight.
             (Ending::Retired, Media::Twilio(_)) => self.redirect_stream(now),
             // The caller may still be on the line, so the source lasts until the end of the apology.
-            (Ending::LineClosed(CloseReason::Lost), Media::Rtp(..) | Media::Twilio(_))
-                if self.role.serves_caller() =>
-            {
+            (
+                Ending::LineClosed(CloseReason::Lost | CloseReason::PlatformFailure),
+                Media::Rtp(..) | Media::Twilio(_),
+            ) if self.role.serves_caller() => {
                 self.ending = Some((ending, Timestamp::MAX));
                 self.start_apology(now, context);
             }

@@ -13,8 +13,8 @@ use crate::APOLOGY_TEXT;
 /// Twilio's connection overrides. Without them, a 5xx or a timeout of one gateway ends the call.
 const RETRY_POLICY: &str = "#rc=5&rp=ct,rt,5xx&ct=1000&rt=5000";
 const IMMEDIATE_WAIT_COUNT: u32 = 3;
-/// The later redirects take 8 s, as long as two that wait for a controller.
-const MAX_WAIT_COUNT: u32 = IMMEDIATE_WAIT_COUNT + 8;
+/// Each later redirect counts for a second, and together they outlast the longest survivable outage.
+const MAX_WAIT_COUNT: u32 = IMMEDIATE_WAIT_COUNT + 12;
 /// The webhook that gets a dial's outcome.
 const DIAL_ACTION: &str = "transferred";
 /// Starts the names of the redirects that follow a failed dial.
@@ -85,8 +85,7 @@ fn build_stream(url: &str, attributes: &str, parameters: &[(&str, String)]) -> S
 pub(super) struct Attempt {
     /// A dial has ended, and the log may not have its outcome.
     pub follows_dial: bool,
-    pub is_last: bool,
-    /// How many gateways that were cut off have passed on the redirect.
+    /// The immediate redirects so far, plus the seconds that the later ones have waited.
     wait_count: u32,
 }
 
@@ -102,31 +101,37 @@ impl Attempt {
         };
         Some(Self {
             follows_dial,
-            is_last: name == "retry",
             wait_count,
         })
     }
 
-    /// Returns the name of the webhook for the next attempt, whose kind is `name`.
-    fn build_next_name(self, name: &str) -> String {
+    /// Returns the name of the webhook for the next attempt.
+    fn build_next_name(self, wait_count: u32) -> String {
         let prefix = if self.follows_dial {
             AFTER_DIAL_PREFIX
         } else {
             ""
         };
-        format!("{prefix}{name}")
+        format!("{prefix}wait{wait_count}")
     }
 }
 
-/// Makes the last attempt to reconnect.
+/// Tries again after `wait_duration` without a controller, or finally apologizes.
 pub(super) fn build_retry(
     urls: &PublicUrls,
     credentials: &CallCredentials,
     attempt: Attempt,
+    wait_duration: Duration,
+    transfer_to: Option<&str>,
 ) -> String {
+    let wait_count = (attempt.wait_count.max(IMMEDIATE_WAIT_COUNT))
+        .saturating_add(wait_duration.as_secs() as u32);
+    if wait_count >= MAX_WAIT_COUNT {
+        return build_apology(transfer_to, credentials.call_id);
+    }
     format!(
         "<Response><Redirect>{}</Redirect></Response>",
-        build_action(urls, &attempt.build_next_name("retry"), credentials)
+        build_action(urls, &attempt.build_next_name(wait_count), credentials)
     )
 }
 
@@ -143,7 +148,7 @@ pub(super) fn build_wait(
         IMMEDIATE_WAIT_COUNT..MAX_WAIT_COUNT => PAUSE,
         _ => return build_apology(transfer_to, credentials.call_id),
     };
-    let name = attempt.build_next_name(&format!("wait{}", attempt.wait_count + 1));
+    let name = attempt.build_next_name(attempt.wait_count + 1);
     let action = build_action(urls, &name, credentials);
     format!("<Response>{pause}<Redirect>{action}</Redirect></Response>")
 }

@@ -145,20 +145,23 @@ impl Webhooks {
         }
         let state = match timeout_at(deadline, leg.wait_until_started()).await {
             Ok(result) => result.map(|call| CarrierState::decode(&call.carrier_state)),
-            Err(_) if attempt.is_last => Err(LegOutcome::Failed),
-            Err(_) => return twiml::build_retry(urls, &credentials, attempt),
+            Err(_) => {
+                return twiml::build_retry(
+                    urls,
+                    &credentials,
+                    attempt,
+                    ADOPTION_TIMEOUT,
+                    self.transfer_to.as_deref(),
+                );
+            }
         };
         match (state, &self.transfer_to) {
             (Ok(Some(CarrierState::TwilioTransfer(reason))), Some(number))
                 if !attempt.follows_dial =>
             {
-                if reason == CloseReason::Transferred {
-                    // Without a quorum, the caller is better served by the dial than by a wait.
-                    _ = timeout_at(deadline, log_dial_start(&mut leg)).await;
-                    tokio::spawn(hold_during_dial(leg));
-                } else {
-                    leg.send_command(Command::Close(reason)).await;
-                }
+                // Without a quorum, the caller is better served by the dial than by a wait.
+                _ = timeout_at(deadline, log_dial_start(&mut leg, reason)).await;
+                tokio::spawn(hold_during_dial(leg, reason));
                 twiml::build_dial(urls, number, &credentials)
             }
             (Ok(_), _) => {
@@ -357,10 +360,9 @@ fn build_new_source(
 
 /// Puts the call on hold, and waits until a frame of the hold is durable. From then on, the controller
 /// waits for the dial's outcome even if this gateway fails.
-async fn log_dial_start(leg: &mut Leg) {
+async fn log_dial_start(leg: &mut Leg, reason: CloseReason) {
     leg.send_command(Command::StartTransfer).await;
-    leg.save_state(&CarrierState::TwilioTransfer(CloseReason::Transferred))
-        .await;
+    leg.save_state(&CarrierState::TwilioTransfer(reason)).await;
     while !matches!(
         leg.next_event().await,
         LegEvent::StateSaved | LegEvent::Ended(_)
@@ -369,9 +371,8 @@ async fn log_dial_start(leg: &mut Leg) {
 
 /// Keeps the call open while Twilio rings the target. Twilio reports a success only when the
 /// transferred call ends, so a dial with no failure by its timeout counts as a success.
-async fn hold_during_dial(mut leg: Leg) {
+async fn hold_during_dial(mut leg: Leg, reason: CloseReason) {
     if (timeout(twiml::DIAL_TIMEOUT + DIAL_MARGIN, leg.wait_until_ended()).await).is_err() {
-        leg.send_command(Command::Close(CloseReason::Transferred))
-            .await;
+        leg.send_command(Command::Close(reason)).await;
     }
 }

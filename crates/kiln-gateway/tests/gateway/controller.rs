@@ -290,7 +290,7 @@ impl ControllerState {
             (Request::Resume(_), _) if self.is_log_stalled => {
                 return Err(RefusalReason::Unavailable);
             }
-            (Request::Resume(_), _) if self.close_reason.is_some() => {
+            (Request::Resume(resume), _) if self.close_reason.is_some() && resume.leg.is_none() => {
                 return Err(RefusalReason::CallClosed);
             }
             (Request::Resume(resume), Some(paths)) if resume.call_id == CALL_ID => {

@@ -223,3 +223,20 @@ fn twilio_listener_beyond_loopback_requires_the_rest_api() {
     settings.twilio.public_url = Some("https://voice.example.com".to_owned());
     settings.validate(&listeners).unwrap();
 }
+
+#[test]
+fn recording_session_ends_once_its_gateway_owns_the_call() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+    let mut recorder = Carrier::new(gateways[1].sip_address);
+    let headers = format!("Require: siprec\r\nX-Kiln-Call-Id: {CALL_ID}\r\n");
+    recorder.send_request("INVITE", &headers, &recorder.build_sdp("sendonly"));
+    (cluster.lock_controller()).request_adoption(&gateways[1].name);
+    let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    for index in 1..=100 {
+        carrier.send_audio(parse_media_address(&reinvite), index, 2);
+    }
+    recorder.answer_request("BYE", "200 OK", "");
+    assert_eq!(cluster.lock_controller().close_reason, None);
+}

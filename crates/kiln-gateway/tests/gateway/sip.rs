@@ -30,7 +30,7 @@ pub fn start_call(cluster: &Cluster, gateway: &Gateway) -> (Carrier, String) {
 }
 
 /// Sends the silent packet that shows the failed call to be still on `gateway`.
-fn receive_apology(gateway: &Gateway, carrier: &Carrier, answer: &str) {
+pub fn receive_apology(gateway: &Gateway, carrier: &Carrier, answer: &str) {
     wait_until(|| gateway.node.get_status().counters["carrier_calls_stalled"] == 1);
     carrier.send_audio(parse_media_address(answer), 2, 0xFF);
     assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
@@ -951,4 +951,29 @@ fn working_call_survives_rejected_reinvites() {
         carrier.send_response(&request, "488 Not Acceptable Here", "");
         carrier.send_audio(parse_media_address(&answer), sequence, 0xFF);
     }
+}
+
+#[test]
+fn frames_of_a_stalled_call_are_logged_although_an_adopter_finds_the_dialog_ended() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, answer) = start_call(&cluster, &gateways[0]);
+    cluster.lock_controller().is_log_stalled = true;
+    wait_until(|| gateways[0].node.get_status().counters["failovers"] == 1);
+    // A late frame of constant samples would count as silence.
+    let mut packet = build_rtp_packet(1, 2);
+    packet[13] = 3;
+    (carrier
+        .media_socket
+        .send_to(&packet, parse_media_address(&answer)))
+    .unwrap();
+    receive_apology(&gateways[0], &carrier, &answer);
+    carrier.answer_request("BYE", "200 OK", "");
+    cluster.lock_controller().unheard_gateway = gateways[0].name.clone();
+    wait_until(|| gateways[0].node.get_status().gauges["live_controllers"] == 0.0);
+    cluster.lock_controller().is_log_stalled = false;
+    (cluster.lock_controller()).request_adoption(&gateways[1].name);
+    carrier.answer_request("INVITE", "481 Call Does Not Exist", "");
+    cluster.lock_controller().unheard_gateway.clear();
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
 }

@@ -4,10 +4,12 @@ use std::io::{BufReader, Read};
 
 use kiln_gateway::{Listeners, Settings, SipCredentials};
 use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::ingest::SourceState;
+use kiln_protocol::ingest::controller_control::Kind;
 use kiln_protocol::record::CloseReason;
 
 use crate::cluster::{Cluster, connect_stream, wait_until};
-use crate::sip::start_call;
+use crate::sip::{receive_apology, start_call};
 use crate::sip_carrier::{
     Carrier, bind_socket, build_rtp_packet, find_line, parse_media_address, parse_sequence,
 };
@@ -414,4 +416,21 @@ fn request_for_a_dialog_that_may_have_moved_does_not_end_it() {
             .send_request("UPDATE", "", "")
             .starts_with("SIP/2.0 500")
     });
+}
+
+#[test]
+fn failed_transfer_after_a_platform_failure_is_reported_and_a_close_gets_the_apology() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (carrier, answer) = start_call(&cluster, &gateway);
+    // Without `transfer_to`, a transfer fails at once.
+    (cluster.lock_controller()).request_end(CloseReason::PlatformFailure);
+    cluster.wait_for_controller(|state| state.transfer_failure_count == 1);
+    let mut state = SourceState {
+        owner_number: Some(0),
+        ..Default::default()
+    };
+    state.set_close_reason(CloseReason::PlatformFailure);
+    (cluster.lock_controller()).send_control(Kind::SourceState(state));
+    receive_apology(&gateway, &carrier, &answer);
 }

@@ -297,14 +297,16 @@ fn malformed_or_oversized_message_closes_only_the_stream_and_the_redirect_resume
 
 #[test]
 fn transfer_dials_from_any_gateway_and_a_failure_returns_to_the_agent() {
-    for (dial_status, is_successful) in [("completed", true), ("busy", false)] {
+    for (dial_status, is_successful, reason) in [
+        ("completed", true, CloseReason::Transferred),
+        ("busy", false, CloseReason::Transferred),
+        ("busy", false, CloseReason::PlatformFailure),
+    ] {
         let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
         cluster.settings.twilio.transfer_to = Some("+15550142".to_owned());
         let gateways = [(); 2].map(|()| cluster.start_gateway());
         let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
-        cluster
-            .lock_controller()
-            .request_end(CloseReason::Transferred);
+        cluster.lock_controller().request_end(reason);
         cluster
             .wait_for_controller(|state| state.carrier_state.starts_with(br#"{"twilio_transfer""#));
         stream.send_audio(20, &[1; 160]);
@@ -501,13 +503,13 @@ fn waiting_redirect_is_refused_when_its_gateway_is_cut_off() {
 }
 
 #[test]
-fn redirect_waits_8_s_while_every_gateway_is_cut_off() {
+fn redirect_waits_12_s_while_every_gateway_is_cut_off() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut stream, mut redirect) = twilio.start_call(&cluster, &gateways[1]);
     cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
     assert_eq!(stream.receive_audio(), None);
-    for wait_count in 0..11 {
+    for wait_count in 0..15 {
         let twiml = twilio.post_form(&gateways[1], &redirect, VOICE_FORM);
         assert_eq!(twiml.contains("<Pause"), wait_count >= 3, "{twiml}");
         redirect = extract_text(&twiml, "<Redirect>", '#').to_owned();
@@ -640,12 +642,15 @@ fn redirect_that_no_controller_answers_ends_with_the_apology() {
     let gateway = cluster.start_gateway();
     let (_stream, redirect) = twilio.start_call(&cluster, &gateway);
     cluster.lock_controller().is_log_stalled = true;
-    let twiml = twilio.post_form(&gateway, &redirect, VOICE_FORM);
-    let twiml = twilio.post_form(
-        &gateway,
-        extract_text(&twiml, "<Redirect>", '#'),
-        VOICE_FORM,
-    );
+    let mut twiml = twilio.post_form(&gateway, &redirect, VOICE_FORM);
+    // Three attempts of 4 s outlast an outage of 10 s.
+    for _ in 0..2 {
+        twiml = twilio.post_form(
+            &gateway,
+            extract_text(&twiml, "<Redirect>", '#'),
+            VOICE_FORM,
+        );
+    }
     assert!(
         twiml.ends_with("cannot continue this call.</Say><Hangup/></Response>"),
         "{twiml}"
