@@ -5,7 +5,7 @@
 **Causes.** After a takeover, only gaps between sources had a digest by which a backlog could be split, and a loss within one source had none. And a former owner's
 placeholders did not advance its position past what the copy had logged meanwhile.
 
-**Fix.** A `LossEnded` record has the digest of the audio after a loss that another source may still deliver. Audio that matches nothing goes to the next position where the log lacks audio.
+**Fix.** [Records hold the digests](backlog-after-a-takeover.md) of the audio that another source has yet to reach. Audio that matches nothing goes to the next position where the log lacks audio.
 If that is the log's end, the next frame reveals a loss. A first attempt omitted this, and the source continued without a gap.
 
 **Rejected.** Replaying the log from the stalled source's position, which would also remove repeated late frames. The replicas would hold a minute of audio for every call of a lost zone.

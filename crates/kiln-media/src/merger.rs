@@ -5,6 +5,7 @@
 //! whose frames stay pending while the log stands still becomes the feed.
 
 mod input;
+mod lag;
 mod late;
 mod restore;
 mod silence;
@@ -66,6 +67,8 @@ struct Gap {
     index: u32,
     /// An estimate.
     frame_count: u32,
+    /// The source does not change here, so its placeholders show how much audio is missing.
+    is_loss: bool,
 }
 
 /// The input side of a call's media paths.
@@ -82,10 +85,12 @@ pub struct Merger {
     has_anchors: bool,
     is_closed: bool,
     is_on_hold: bool,
+    /// The feed receives the audio of that hold. Twilio sends it none while a transfer rings.
+    discards_hold_audio: bool,
     /// The next logged frame must reveal a loss.
     has_unlogged_loss: bool,
-    /// The log has a loss after its last audio.
-    is_in_loss: bool,
+    /// The anchors below this log index are in a record, or no source needs them.
+    first_unlogged_anchor: u32,
     appended_at: Timestamp,
     deadline: Timestamp,
     inputs: SmallVec<[Input; 1]>,
@@ -101,13 +106,15 @@ pub struct Merger {
     /// The highest rank whose audio is in the log. The audio of lower ranks is older.
     logged_rank: u32,
     gaps: Vec<Gap>,
-    /// The audio on both sides of each gap and after each `LossEnded`, with the log indexes next to it. Unlike `anchors`, all are restored.
-    gap_anchors: Vec<Anchor>,
-    /// The `frame_index` of each restored `LossEnded`.
-    loss_ends: Vec<u32>,
+    /// The source of the late audio with the highest position, and that position.
+    last_late: Option<(u32, u32)>,
+    /// A copy has matched the log, so the carrier's copies have the caller's own samples.
+    has_exact_copies: bool,
+    /// The owner's record is durable. Until then the carrier cannot have moved back to it.
+    is_owner_announced: bool,
     /// Each increase of `logged_rank`, and the log index of the last gap before it.
     rank_gaps: Vec<(u32, u32)>,
-    /// The frames before this index were logged by an earlier controller, and have no anchors.
+    /// The frames before this index were logged by an earlier controller, and have anchors only if a source lagged.
     first_restored_index: u32,
     /// No wait starts before this time.
     waits_start_at: Timestamp,
@@ -128,8 +135,9 @@ impl Merger {
             has_anchors: accepts_redundancy,
             is_closed: false,
             is_on_hold: false,
+            discards_hold_audio: false,
             has_unlogged_loss: false,
-            is_in_loss: false,
+            first_unlogged_anchor: 0,
             appended_at: now,
             deadline: Timestamp::MAX,
             inputs: smallvec![input],
@@ -141,8 +149,9 @@ impl Merger {
             feed_record_count: 0,
             logged_rank: 0,
             gaps: Vec::new(),
-            gap_anchors: Vec::new(),
-            loss_ends: Vec::new(),
+            last_late: None,
+            has_exact_copies: false,
+            is_owner_announced: true,
             rank_gaps: Vec::new(),
             first_restored_index: 0,
             waits_start_at: Timestamp::ZERO,
@@ -274,12 +283,27 @@ impl Merger {
             // A former owner that never fed the log may still have audio that the log has passed.
             let may_have_old_audio = input.is_aligned()
                 || source < self.logged_rank
+                || input.backlog_end > input.next_sequence
                 || input.find_content_arrival().is_some();
             match may_have_old_audio && number > source {
                 true => input.next_rank = Some(number),
                 false => input.rank = Some(number),
             }
         }
+    }
+
+    /// Records that `source` had `frame_count` frames when it attached. They predate any later ownership.
+    pub fn record_backlog(&mut self, source: u32, frame_count: u32) {
+        if let Some(index) = self.find_input(source)
+            && self.inputs[index].next_rank.is_none()
+        {
+            self.inputs[index].backlog_end = frame_count;
+        }
+    }
+
+    /// Records whether the owner's record is durable.
+    pub fn set_owner_announced(&mut self, is_announced: bool) {
+        self.is_owner_announced = is_announced;
     }
 
     /// Makes all further frames late, because the line has closed.
@@ -309,24 +333,26 @@ impl Merger {
         {
             let input = &mut self.inputs[index];
             let skipped_count = frame_count.saturating_sub(input.next_sequence);
+            let position_sequence = input
+                .position_sequence
+                .take()
+                .unwrap_or(input.next_sequence);
             input.skip_frames(skipped_count);
-            let first_anchor = self
-                .anchors
-                .front()
-                .map_or(self.first_restored_index, |anchor| anchor.index);
             if let Some(offset) = input.logged_offset
                 && let Ok(position) = u32::try_from(i64::from(input.next_sequence) + offset)
             {
-                if position < first_anchor && position + MAX_DRIFT_FRAME_COUNT < self.content_end {
+                if position + MAX_DRIFT_FRAME_COUNT < self.content_end {
                     (input.position, input.logged_offset) = (position, None);
                 } else {
                     input.position = input.position.max(position.min(self.mark.frame_count));
                 }
-            } else if input.is_aligned()
-                && let Some(gap) = self.gaps.iter().find(|gap| gap.index >= input.position)
-            {
+            } else if input.is_aligned() {
+                let gap = self.gaps.iter().find(|gap| gap.index >= input.position);
+                let end_index = gap.map_or(self.mark.frame_count, |gap| gap.index);
                 // The skipped frames were duplicates, which leave no record.
-                input.position = input.position.saturating_add(skipped_count).min(gap.index);
+                input.position = (input.position.saturating_add(input.next_sequence))
+                    .saturating_sub(position_sequence)
+                    .min(end_index);
             }
         }
     }
@@ -435,7 +461,17 @@ impl Merger {
 
     /// Returns whether the next frame of `input` follows all logged audio, with none missing.
     fn is_continuous(&self, input: &Input) -> bool {
-        input.is_aligned() && input.position >= self.content_end
+        input.is_aligned()
+            && input.position >= self.content_end
+            && !self.is_behind_late_audio(input)
+    }
+
+    /// Returns whether another source's late audio may follow the next frame of `input`.
+    fn is_behind_late_audio(&self, input: &Input) -> bool {
+        input.source != self.feed
+            && (self.last_late).is_some_and(|(source, position)| {
+                source != input.source && input.position <= position
+            })
     }
 
     /// Returns whether the log has audio that the carrier sent after it left `input`.
@@ -461,7 +497,10 @@ impl Merger {
         if self.is_superseded(input) || input.pending.len() > MAX_BACKLOG_FRAME_COUNT {
             return Timestamp::ZERO;
         }
-        if input.rank.is_none() || self.is_position_unknown(input) {
+        let may_be_hold_music = input.is_redundant
+            && self.discards_hold_audio
+            && (self.inputs.iter()).any(|feed| feed.source == self.feed && feed.is_delivering);
+        if input.rank.is_none() || self.is_position_unknown(input) || may_be_hold_music {
             return Timestamp::MAX;
         }
         if let Some(arrived_at) = self.find_unverified_loss(input) {
@@ -493,10 +532,12 @@ impl Merger {
     }
 
     /// Returns when the log last got a frame that keeps `input` waiting. A source that the carrier
-    /// has left still makes fillers, which must not delay its successor.
+    /// has left or cannot reach still makes fillers, which must not delay the caller's audio.
     fn get_progress_time(&self, input: &Input) -> Timestamp {
         match input.source == self.owner
-            || !input.is_redundant && input.find_content_arrival().is_some()
+            || (!input.is_redundant
+                || self.has_exact_copies && input.alignment == Alignment::Unknown)
+                && input.find_content_arrival().is_some()
         {
             true => self.content_at,
             false => self.appended_at,
@@ -508,10 +549,15 @@ impl Merger {
         let has_stalled = now - self.get_progress_time(input) >= FEED_TIMEOUT;
         match input.is_redundant {
             _ if self.is_superseded(input) || input.rank.is_none() => false,
+            // Only the owner knows when the hold ends.
+            true if self.is_on_hold => false,
             _ if self.is_continuous(input) => true,
+            // Nothing shows where these fillers belong, nor the audio that follows them.
+            _ if !input.is_delivering && input.find_content_arrival().is_none() => false,
             _ if input.is_aligned()
                 && (!input.is_delivering || input.position < self.first_restored_index)
-                && input.position + input.pending.len() as u32 <= self.content_end =>
+                && (input.position + input.pending.len() as u32 <= self.content_end
+                    || self.is_behind_late_audio(input)) =>
             {
                 false
             }
@@ -522,7 +568,7 @@ impl Merger {
                     && input.position + MAX_DRIFT_FRAME_COUNT >= self.content_end
             }
             // Only a copy that reaches the present has no frames from before the log's last ones.
-            true => has_stalled && input.is_delivering,
+            true => has_stalled && (input.is_delivering || !input.has_backlog(now)),
             false if self.is_overtaken_by_copy(input) && input.has_backlog(now) => false,
             false => {
                 has_stalled
@@ -558,16 +604,26 @@ impl Merger {
             && !is_delayed
             && now - self.content_at >= FEED_TIMEOUT;
         if (follows_silence || frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS))
+            && frame.sequence >= self.inputs[index].backlog_end
+            && (self.is_owner_announced || self.inputs[index].source != self.owner)
             && let Some(rank) = self.inputs[index].next_rank.take()
         {
             self.advance(now, effects);
             self.inputs[index].rank = Some(rank);
             if self.inputs[index].source == self.feed {
                 // The other owner may have had these frames, so they are not line loss.
-                self.start_leg(std::slice::from_ref(frame), Some(FRAME_DURATION), effects);
+                self.start_leg(
+                    self.feed,
+                    std::slice::from_ref(frame),
+                    Some(FRAME_DURATION),
+                    effects,
+                );
             } else {
                 self.inputs[index].min_late_position = self.find_return_position(rank);
             }
+        }
+        if frame.has_flag(CallerFrame::REVEALS_LOSS) {
+            self.skip_revealed_loss(index);
         }
         self.inputs[index].next_sequence += 1;
         let (digest, end_index) = (compute_digest(frame), self.mark.frame_count);
@@ -583,7 +639,10 @@ impl Merger {
             self.push_pending_frame(now, index, frame, digest);
             self.record_match(index, skipped_count, anchor, effects);
         } else if input.is_redundant && self.is_on_hold {
-            // The copy has the carrier's hold music.
+            // The feed's next frame discards this as hold music. Without one it may be the caller.
+            if digest.is_some() {
+                self.push_pending_frame(now, index, frame, digest);
+            }
         } else if is_comparable
             && !frame.has_flag(CallerFrame::LOST)
             && self.is_owner_in_common_silence(now, input)
@@ -599,8 +658,9 @@ impl Merger {
                 || anchors.all(|anchor| anchor.index != input.position);
             self.inputs[index].has_unlogged_loss |= input.position >= self.content_end
                 && frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
-            if is_logged {
-                self.skip_filler(index);
+            match is_logged {
+                true => self.skip_filler(index),
+                false => self.inputs[index].unmatched_filler_count += 1,
             }
         } else {
             self.push_pending_frame(now, index, frame, digest);
@@ -615,6 +675,17 @@ impl Merger {
         match gap.is_some_and(|gap| input.gap_filler_count < gap.frame_count) {
             true => input.gap_filler_count += 1,
             false => (input.position, input.gap_filler_count) = (input.position + 1, 0),
+        }
+    }
+
+    /// Advances an input past the logged audio for which it had silence that is now known as a loss.
+    fn skip_revealed_loss(&mut self, index: usize) {
+        for _ in 0..std::mem::take(&mut self.inputs[index].unmatched_filler_count) {
+            if self.inputs[index].position < self.mark.frame_count {
+                self.skip_filler(index);
+            } else {
+                self.inputs[index].unlogged_loss_count += 1;
+            }
         }
     }
 
@@ -665,10 +736,19 @@ impl Merger {
         effects: &mut Vec<Effect>,
     ) {
         let input = &mut self.inputs[index];
+        self.has_exact_copies = true;
         let keypad = input.pending[skipped_count].frame.keypad;
         let has_new_key = !input.is_redundant && keypad != 0 && keypad != anchor.keypad;
         if !input.is_aligned() {
-            let skipped_indexes = anchor.index.saturating_sub(skipped_count as u32)..=anchor.index;
+            let filler_count = input
+                .pending
+                .iter()
+                .take_while(|frame| frame.digest.is_none())
+                .count();
+            let skipped_indexes = anchor
+                .index
+                .saturating_sub((skipped_count - filler_count) as u32)
+                ..=anchor.index;
             let gap = self
                 .gaps
                 .iter()
@@ -677,11 +757,16 @@ impl Merger {
             input.start.1 = input.start.1.min(anchor.index);
             // The skipped frames were compared with all that the log has there, so they are new.
             let first_index = input.cursor.max(self.first_restored_index);
-            if anchor.index.saturating_sub(skipped_count as u32) >= first_index {
+            if *skipped_indexes.start() >= first_index {
                 input.alignment = Alignment::Aligned;
             }
         }
-        input.position = input.position.min(anchor.index);
+        let (position, audio_count) = (input.position, input.count_first_audio(skipped_count));
+        let position = match skipped_count {
+            0 => anchor.index,
+            _ => self.find_hole(position..anchor.index, audio_count),
+        };
+        self.inputs[index].position = position.min(anchor.index);
         self.log_late_frames(index, skipped_count + usize::from(has_new_key), effects);
         if !has_new_key {
             self.inputs[index].pending.pop_front();
@@ -708,7 +793,14 @@ impl Merger {
                 self.append_record(Kind::SourceAligned(aligned), effects);
             }
         }
-        self.raise_logged_rank(index);
+        self.raise_aligned_rank(index);
+    }
+
+    /// A match shows an input's rank only if a copy feeds the log. Another primary feed has logged later audio.
+    fn raise_aligned_rank(&mut self, index: usize) {
+        if self.is_feed_redundant() || self.find_input(self.feed).is_none() {
+            self.raise_logged_rank(index);
+        }
     }
 
     fn raise_logged_rank(&mut self, index: usize) {
@@ -739,16 +831,23 @@ impl Merger {
         {
             input.pending.pop_front();
         }
-        if input.is_redundant && !input.is_aligned() && input.find_content_arrival().is_some() {
+        if !is_continuous && input.source != self.feed && input.find_content_arrival().is_some() {
             // The gap stands for these fillers, which may predate the end of the log.
-            while (input.pending.pop_front_if(|frame| frame.digest.is_none())).is_some() {}
+            let is_new_copy = input.is_redundant && !input.is_aligned();
+            let is_in_gap = |pending: &mut PendingFrame| {
+                pending.digest.is_none()
+                    && (is_new_copy || pending.frame.has_flag(CallerFrame::LOST))
+            };
+            while input.pending.pop_front_if(is_in_gap).is_some() {}
         }
         let mut frames: Vec<_> = input
             .pending
             .drain(..)
             .map(|pending| pending.frame)
             .collect();
-        if (std::mem::take(&mut input.has_unlogged_loss) && input.is_redundant)
+        // A copy's silence covers the owner's loss only until the owner has audio that the copy lacks.
+        let has_audio = frames.iter().any(|frame| compute_digest(frame).is_some());
+        if (std::mem::take(&mut input.has_unlogged_loss) && (input.is_redundant || has_audio))
             | std::mem::take(&mut self.has_unlogged_loss)
         {
             frames[0].flags |= CallerFrame::REVEALS_LOSS;
@@ -756,15 +855,21 @@ impl Merger {
         for frame in frames.iter_mut().filter(|_| input.is_redundant) {
             (frame.played_epoch, frame.played_frame_count) = self.played;
         }
+        if !is_continuous && !has_audio {
+            self.skip_logged_audio(index);
+        }
+        let input = &mut self.inputs[index];
         input.alignment = Alignment::Aligned;
         self.preferred = input.source;
-        if std::mem::replace(&mut self.feed, input.source) != input.source {
+        let previous_feed = std::mem::replace(&mut self.feed, input.source);
+        if previous_feed != input.source {
             let gap = (now - self.appended_at).saturating_sub(FRAME_DURATION * frames.len() as u32);
             // An owner in between may have had the frames that a returning owner lacks.
             let is_returning = input.rank > Some(input.source);
             let has_gap = !is_continuous
+                || input.unlogged_loss_count >= MIN_WORD_FRAME_COUNT
                 || is_returning && (!follows_copy || frames[0].has_flag(CallerFrame::LOST));
-            self.start_leg(&frames, has_gap.then_some(gap), effects);
+            self.start_leg(previous_feed, &frames, has_gap.then_some(gap), effects);
         }
         self.raise_logged_rank(index);
         effects.push(Effect::AppendFrames(frames.clone()));
@@ -776,21 +881,19 @@ impl Merger {
     /// Logs that the feed continues with `frames`, after `gap` if audio is missing.
     fn start_leg(
         &mut self,
+        previous_feed: u32,
         frames: &[CallerFrame],
         gap: Option<Duration>,
         effects: &mut Vec<Effect>,
     ) {
-        let first_audio_digest = gap.and_then(|_| frames.iter().find_map(compute_digest));
         let started = LegStarted {
             leg: self.feed,
             gap_ms: gap.map_or(0, |gap| gap.as_millis() as u32),
             first_sequence: Some(frames[0].sequence),
-            first_audio_digest,
-            last_audio_digest: gap.and(self.anchors.back()).map(|anchor| anchor.digest),
             is_continuous: Some(gap.is_none()),
         };
         if gap.is_some() {
-            self.record_gap(&started);
+            self.record_gap(&started, previous_feed);
         }
         self.feed_record_count = self.append_record(Kind::LegStarted(started), effects);
     }
@@ -799,25 +902,11 @@ impl Merger {
         (self.find_input(self.feed)).is_some_and(|index| self.inputs[index].is_redundant)
     }
 
-    fn record_gap(&mut self, started: &LegStarted) {
-        let is_redundant = self.is_feed_redundant();
-        let last_audio = (started.last_audio_digest).zip(self.mark.frame_count.checked_sub(1));
-        self.gap_anchors
-            .extend(last_audio.map(|(digest, index)| Anchor {
-                digest,
-                index,
-                keypad: 0,
-                is_redundant: true,
-            }));
-        (self.gap_anchors).extend(started.first_audio_digest.map(|digest| Anchor {
-            digest,
-            index: self.mark.frame_count,
-            keypad: 0,
-            is_redundant,
-        }));
+    fn record_gap(&mut self, started: &LegStarted, previous_feed: u32) {
         self.gaps.push(Gap {
             index: self.mark.frame_count,
             frame_count: started.gap_ms / FRAME_DURATION.as_millis() as u32,
+            is_loss: started.leg == previous_feed,
         });
         for input in &mut self.inputs {
             // After a takeover, the duplicates that a source has delivered are not known.
@@ -878,50 +967,50 @@ impl Merger {
             return;
         }
         let is_redundant = input.is_redundant;
-        self.advance_successors(index, first_index);
+        self.advance_successors(index);
         for (log_index, frame) in (first_index..).zip(frames) {
-            self.is_on_hold = frame.has_flag(CallerFrame::ON_HOLD);
-            self.played = (frame.played_epoch, frame.played_frame_count);
+            self.record_line_state(frame);
             let anchor = compute_digest(frame).map(|digest| Anchor {
                 digest,
                 index: log_index,
                 keypad: frame.keypad,
                 is_redundant,
             });
-            self.is_in_loss |= frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
             if let Some(anchor) = anchor {
-                if std::mem::take(&mut self.is_in_loss) {
-                    self.log_loss_end(anchor, effects);
-                }
                 (self.content_at, self.content_end) = (now, log_index + 1);
                 self.anchors.push_back(anchor);
             }
             for other_index in 0..self.inputs.len() {
                 self.match_pending_frames(other_index, log_index, anchor, effects);
                 let other = &mut self.inputs[other_index];
-                if self.is_on_hold && other.is_redundant {
+                if self.discards_hold_audio && other.is_redundant {
                     // The copy was ahead with the hold music, which the owner discards.
                     other.pending.clear();
                 }
             }
         }
+        let lag_end = self.mark.frame_count.saturating_sub(MAX_DRIFT_FRAME_COUNT);
+        self.log_lagging_sources(lag_end, effects);
         self.trim_anchors();
     }
 
-    /// Records that the frames from `first_index` on, which an input has fed, precede the audio of
+    #[inline]
+    fn record_line_state(&mut self, frame: &CallerFrame) {
+        self.is_on_hold = frame.has_flag(CallerFrame::ON_HOLD);
+        self.discards_hold_audio = self.is_on_hold && !frame.has_flag(CallerFrame::SUPPRESSED);
+        self.played = (frame.played_epoch, frame.played_frame_count);
+    }
+
+    /// Records that the frames that an input has fed precede the audio of
     /// each later owner that has not fed the log yet.
     #[inline]
-    fn advance_successors(&mut self, index: usize, first_index: u32) {
+    fn advance_successors(&mut self, index: usize) {
         let feed = &self.inputs[index];
         let Some(feed_rank) = feed.rank.filter(|_| !feed.is_redundant) else {
             return;
         };
         for input in &mut self.inputs {
-            if !input.is_aligned()
-                && !input.is_redundant
-                && input.source > feed_rank
-                && (input.source == self.owner || input.position == first_index)
-            {
+            if !input.is_aligned() && !input.is_redundant && input.source > feed_rank {
                 input.position = self.mark.frame_count;
             }
         }

@@ -338,10 +338,11 @@ impl MediaPaths {
         }
         self.deadline = Timestamp::MAX;
         self.advance_owner(now, gateways, effects);
+        let is_announced = self.durable.record_count >= self.ownership.record_count;
+        self.merger.set_owner_announced(is_announced);
         self.advance_sources(now, gateways, effects);
         self.announce_states(gateways, effects);
         self.update_playout(effects);
-        let is_announced = self.durable.record_count >= self.ownership.record_count;
         let is_unheard = is_announced && self.merger.get_feed() != self.ownership.source;
         self.ownership.set_unheard(now, is_unheard);
         if self.line == Line::Open && self.ownership.candidate.is_none() {

@@ -7,6 +7,7 @@ use kiln_protocol::{FRAME_BYTES, FRAME_DURATION, Timestamp};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::MAX_DRIFT_FRAME_COUNT;
 use super::silence::SkippedAudio;
 use crate::LogMark;
 
@@ -74,10 +75,18 @@ pub(super) struct Input {
     /// The owner number of a source that got its call back. It applies from the source's next loss,
     /// because until then the carrier may still move to the owner in between.
     pub next_rank: Option<u32>,
+    /// The frames below this sequence number cannot have `next_rank`.
+    pub backlog_end: u32,
     /// The offset of the last `SourceAligned`. `None` if a gap has followed it.
     pub logged_offset: Option<i64>,
     /// The fillers that stood for frames of the gap at `position`.
     pub gap_filler_count: u32,
+    /// The fillers since the last audio that claimed silence where the log has audio.
+    pub unmatched_filler_count: u32,
+    /// After a takeover and until the source attaches, the sequence number that belongs at `position`.
+    pub position_sequence: Option<u32>,
+    /// The length of a loss that the source has revealed beyond the end of the log.
+    pub unlogged_loss_count: u32,
     /// The source has reported a loss where the log ends in another source's fillers.
     pub has_unlogged_loss: bool,
     /// The audio since the source got its call back follows this log index.
@@ -110,8 +119,12 @@ impl Input {
             checkpoints: SmallVec::new(),
             rank: Some(if is_redundant { 0 } else { source }),
             next_rank: None,
+            backlog_end: 0,
             logged_offset: None,
             gap_filler_count: 0,
+            position_sequence: None,
+            unlogged_loss_count: 0,
+            unmatched_filler_count: 0,
             has_unlogged_loss: false,
             min_late_position: 0,
             start: (0, 0),
@@ -126,7 +139,14 @@ impl Input {
     #[inline]
     pub fn move_cursor(&mut self, log_index: u32) {
         (self.cursor, self.position) = (log_index, log_index);
+        (self.unmatched_filler_count, self.unlogged_loss_count) = (0, 0);
         self.cursor_sequence = self.next_sequence - self.pending.len() as u32;
+    }
+
+    /// Returns a lower bound on the log index of the next frame. A new controller knows of a short lag
+    /// only once the source has attached.
+    pub fn get_min_position(&self) -> u32 {
+        (self.position).saturating_sub(MAX_DRIFT_FRAME_COUNT * u32::from(!self.is_sequence_known))
     }
 
     pub fn is_aligned(&self) -> bool {
@@ -179,6 +199,16 @@ impl Input {
     pub fn find_content_arrival(&self) -> Option<Timestamp> {
         let content = self.pending.iter().find(|frame| frame.digest.is_some());
         content.map(|frame| frame.arrived_at)
+    }
+
+    /// Returns the length of the first run of audio in the first `frame_count` pending frames, or else 1.
+    pub fn count_first_audio(&self, frame_count: usize) -> u32 {
+        let frames =
+            (self.pending.iter().take(frame_count)).skip_while(|frame| frame.digest.is_none());
+        frames
+            .take_while(|frame| frame.digest.is_some())
+            .count()
+            .max(1) as u32
     }
 
     /// Notes that every frame that is not pending is durable at `mark`, where this source has just

@@ -1,11 +1,13 @@
 //! Positions the frames that the log has passed, and moves them to records.
 
+use std::ops::Range;
+
 use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::LateFrames;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{LateFrames, LossEnded};
 use zerocopy::IntoBytes;
 
-use super::input::{Alignment, Input};
+use super::input::{Alignment, Input, compute_digest};
 use super::{Anchor, FEED_TIMEOUT, Merger, OVERLAP_FRAME_COUNT};
 use crate::Effect;
 
@@ -14,43 +16,51 @@ const PLAYOUT_FLAGS: u8 =
     CallerFrame::PLAYOUT_LOSS | CallerFrame::PLAYOUT_LATE | CallerFrame::PLAYOUT_REPORTED;
 
 impl Merger {
-    /// Logs `anchor`, which follows a loss, so that the next controller can position the lost audio.
-    pub(super) fn log_loss_end(&mut self, anchor: Anchor, effects: &mut Vec<Effect>) {
-        let may_deliver_loss = |input: &Input| {
-            input.is_aligned()
-                && input.position < anchor.index
-                && anchor.matches_frame(input, Some(anchor.digest))
-        };
-        if self.inputs.iter().any(may_deliver_loss) {
-            let ended = LossEnded {
-                frame_index: anchor.index,
-                audio_digest: anchor.digest,
-            };
-            self.append_record(Kind::LossEnded(ended), effects);
+    /// Returns the first of `indexes` where the log can lack `frame_count` frames of audio: in a run of
+    /// as many fillers, or at a gap between sources. Otherwise returns their end.
+    pub(super) fn find_hole(&self, indexes: Range<u32>, frame_count: u32) -> u32 {
+        let gap = (self.gaps.iter())
+            .find(|gap| !gap.is_loss && (indexes.start..=indexes.end).contains(&gap.index));
+        let end_index = gap.map_or(indexes.end, |gap| gap.index);
+        let next_anchor = (self.anchors).partition_point(|anchor| anchor.index < indexes.start);
+        let previous = self.anchors.range(..next_anchor).next_back();
+        let mut hole_start = previous.map_or(0, |anchor| anchor.index + 1);
+        for anchor in
+            (self.anchors.range(next_anchor..)).take_while(|anchor| anchor.index <= end_index)
+        {
+            if anchor.index - hole_start >= frame_count {
+                return indexes.start.max(hole_start);
+            }
+            hole_start = anchor.index + 1;
         }
+        end_index
     }
 
-    /// Returns the first position from that of `input` where the log can lack its pending audio. A gateway
-    /// limits the placeholders of one loss, so a loss also covers the logged audio after them.
+    /// Returns where the log lacks the pending audio of `input`, which is aligned. A gateway limits
+    /// the placeholders of one loss, so a loss also covers the logged audio after them.
     fn find_loss_end(&self, input: &Input) -> u32 {
         let lost_count = (input.pending.iter())
             .take_while(|pending| pending.digest.is_none())
             .filter(|pending| pending.frame.has_flag(CallerFrame::LOST))
             .count() as u32;
-        let has_audio = |index: u32| {
-            (self.anchors)
-                .binary_search_by_key(&index, |anchor| anchor.index)
-                .is_ok()
-        };
-        if lost_count == 0 && input.position > input.cursor && !has_audio(input.position - 1) {
-            return input.position;
+        let end_index = (self.find_next_gap(input.position)).unwrap_or(self.mark.frame_count);
+        self.find_hole(
+            end_index.min(input.position + lost_count)..end_index,
+            input.count_first_audio(usize::MAX),
+        )
+    }
+
+    pub(super) fn record_late_frames(
+        &mut self,
+        source: u32,
+        position: u32,
+        frames: &[CallerFrame],
+    ) {
+        if frames.iter().any(|frame| compute_digest(frame).is_some())
+            && self.last_late.is_none_or(|(_, last)| last <= position)
+        {
+            self.last_late = Some((source, position));
         }
-        let end_index = self
-            .find_next_gap(input.position)
-            .unwrap_or(self.mark.frame_count);
-        (input.position + lost_count..end_index)
-            .find(|index| !has_audio(*index))
-            .unwrap_or(end_index)
     }
 
     /// Returns a lower bound on the log index of a returning owner's audio of `rank`. It follows the
@@ -83,7 +93,7 @@ impl Merger {
             .partition_point(|pending| pending.arrived_at <= self.content_at)
             .min(input.pending.len() - 1);
         input.position = self.mark.frame_count;
-        self.log_late_run(index, passed_count, None, effects);
+        self.log_late_frames(index, passed_count, effects);
     }
 
     /// Only other audio shows that the samples of a copy differ. After a takeover, `content_end` may follow fillers.
@@ -91,21 +101,52 @@ impl Merger {
         (self.anchors.back()).is_some_and(|anchor| anchor.index >= self.inputs[index].start.1)
     }
 
+    /// Returns whether the log can lack the first `frame_count` pending frames of a copy at its position.
+    fn is_at_hole(&self, input: &Input, frame_count: usize) -> bool {
+        let audio_count = input.count_first_audio(frame_count);
+        self.find_next_gap(input.position) == Some(input.position)
+            || input.find_content_arrival() > Some(self.content_at)
+                && input.position >= self.content_end
+            || self.has_exact_copies
+                && input.position < self.content_end
+                && self.find_hole(input.position..self.mark.frame_count, audio_count)
+                    == input.position
+                && (self.anchors.front()).is_some_and(|anchor| anchor.index < input.position)
+    }
+
+    /// Returns where the log lacks the pending audio of `input`, which no match has positioned.
+    fn estimate_late_position(&self, input: &Input) -> u32 {
+        let end_index = self.mark.frame_count;
+        // A live copy would have matched any logged audio that follows its own.
+        if input.is_redundant
+            && input.is_delivering
+            && input.find_content_arrival() > Some(self.content_at)
+        {
+            return end_index;
+        }
+        let mut position = input.estimate_position().max(input.min_late_position);
+        let has_anchors = (self.anchors.front()).is_some_and(|anchor| anchor.index < position);
+        if !self.has_exact_copies || !has_anchors {
+            position = self.find_next_gap(position).unwrap_or(end_index);
+        }
+        self.find_hole(position..end_index, input.count_first_audio(usize::MAX))
+    }
+
     /// Resolves pending frames that the log has passed.
     pub(super) fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
         let input = &self.inputs[index];
         if !input.is_aligned() || input.position < input.min_late_position {
-            let gap_index =
-                self.find_next_gap(input.estimate_position().max(input.min_late_position));
-            self.inputs[index].position = gap_index.unwrap_or(self.mark.frame_count);
+            self.inputs[index].position = self.estimate_late_position(input);
         } else {
             let was_continuous = self.is_continuous(input) || self.is_superseded(input);
             self.inputs[index].position = self.find_loss_end(input);
             // The input can now feed the log, although these frames and its loss are not in line.
             self.has_unlogged_loss |= !was_continuous && self.is_continuous(&self.inputs[index]);
         }
-        self.log_late_frames(index, self.inputs[index].pending.len(), effects);
-        let has_mismatch = self.has_audio_since_start(index);
+        let frame_count = self.inputs[index].pending.len();
+        let has_mismatch =
+            self.has_audio_since_start(index) && !self.is_at_hole(&self.inputs[index], frame_count);
+        self.log_late_frames(index, frame_count, effects);
         let input = &mut self.inputs[index];
         let is_behind_gap = input.is_aligned() && input.logged_offset.is_none();
         if input.is_redundant && !self.is_closed && !is_behind_gap && has_mismatch {
@@ -115,70 +156,26 @@ impl Merger {
         }
     }
 
-    /// Moves the first `frame_count` pending frames to records, one for each gap that they span.
+    /// Moves the first `frame_count` pending frames to a record.
     pub(super) fn log_late_frames(
         &mut self,
         index: usize,
-        mut frame_count: usize,
-        effects: &mut Vec<Effect>,
-    ) {
-        while let Some((run_length, gap_index)) =
-            self.find_gap_end(&self.inputs[index], frame_count)
-        {
-            let loss_end = Some(gap_index).filter(|index| self.loss_ends.contains(index));
-            let input = &mut self.inputs[index];
-            input.position = loss_end.unwrap_or(input.position);
-            self.log_late_run(index, run_length, loss_end, effects);
-            self.inputs[index].position = gap_index + 1;
-            frame_count -= run_length;
-        }
-        self.log_late_run(index, frame_count, None, effects);
-    }
-
-    /// Searches the first `frame_count` pending frames of `input` for the audio next to a gap that
-    /// precedes the anchors. Returns the offset and the log index of that frame.
-    fn find_gap_end(&self, input: &Input, frame_count: usize) -> Option<(usize, u32)> {
-        if !input.is_aligned() {
-            return None;
-        }
-        (self.gap_anchors.iter())
-            .filter(|anchor| (input.position..self.first_restored_index).contains(&anchor.index))
-            .find_map(|anchor| {
-                let mut frames = input.pending.range(..frame_count);
-                Some((
-                    frames.position(|frame| anchor.matches_frame(input, frame.digest))?,
-                    anchor.index,
-                ))
-            })
-    }
-
-    /// Moves the first `frame_count` pending frames to one record, at `gap_index` if they end there.
-    fn log_late_run(
-        &mut self,
-        index: usize,
         frame_count: usize,
-        gap_index: Option<u32>,
         effects: &mut Vec<Effect>,
     ) {
-        let next_gap_index = gap_index.or(self.find_next_gap(self.inputs[index].position));
-        let has_mismatch = self.has_audio_since_start(index);
-        let input = &mut self.inputs[index];
+        let input = &self.inputs[index];
         // The log may have these frames of a copy in another encoding, or before its anchors.
         let is_unrelated = input.is_redundant
             && match input.alignment {
                 Alignment::Unknown => {
-                    next_gap_index != Some(input.position)
-                        && has_mismatch
+                    !self.is_at_hole(input, frame_count)
+                        && self.has_audio_since_start(index)
                         && (input.is_delivering || input.position < self.mark.frame_count)
                 }
                 Alignment::Aligned => false,
                 Alignment::Mismatched => true,
             };
-        if input.is_aligned() && input.position < self.first_restored_index {
-            // Up to the next gap, these are probably duplicates that have no anchor.
-            let end_index = next_gap_index.unwrap_or(self.first_restored_index);
-            input.position = end_index.min(input.position + frame_count as u32);
-        }
+        let input = &mut self.inputs[index];
         let frames: Vec<CallerFrame> = (input.pending.drain(..frame_count))
             .filter(|pending| match pending.digest {
                 // The log has no encoding of what arrived well after its last audio.
@@ -193,6 +190,7 @@ impl Merger {
                 position: input.position,
                 frames: frames.as_bytes().to_vec().into(),
             };
+            self.record_late_frames(late.source, late.position, &frames);
             self.append_record(Kind::LateFrames(late), effects);
         }
     }

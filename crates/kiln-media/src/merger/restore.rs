@@ -48,9 +48,11 @@ impl Merger {
         (self.appended_at, self.content_at) = (appended_at, now);
         let first_index = self.mark.frame_count - frames.len() as u32;
         (self.content_end, self.first_restored_index) = (first_index, first_index);
-        for (index, frame) in (first_index..).zip(frames).filter(|_| self.has_anchors) {
-            self.is_on_hold = frame.has_flag(CallerFrame::ON_HOLD);
-            self.played = (frame.played_epoch, frame.played_frame_count);
+        self.first_unlogged_anchor = first_index;
+        self.anchors.retain(|anchor| anchor.index < first_index);
+        let has_anchors = self.has_anchors;
+        for (index, frame) in (first_index..).zip(frames).filter(|_| has_anchors) {
+            self.record_line_state(frame);
             if let Some(digest) = super::compute_digest(frame) {
                 self.content_end = index + 1;
                 self.anchors.push_back(super::Anchor {
@@ -72,7 +74,7 @@ impl Merger {
             input.next_sequence += fed_count;
             (input.cursor, input.position) = (self.mark.frame_count, self.mark.frame_count);
             if fed_count > 0 {
-                self.advance_successors(index, frame_count - fed_count);
+                self.advance_successors(index);
             }
         }
     }
@@ -92,20 +94,15 @@ impl Merger {
             Kind::SourceAligned(aligned) => {
                 let index = self.find_input(aligned.source)?;
                 self.inputs[index].alignment = Alignment::Aligned;
+                self.has_exact_copies |= self.inputs[index].is_redundant;
                 self.inputs[index].logged_offset = aligned.offset;
+                self.inputs[index].position_sequence = None;
                 self.inputs[index].position = self.mark.frame_count;
-                self.raise_logged_rank(index);
+                self.raise_aligned_rank(index);
             }
-            Kind::LossEnded(ended) => {
-                self.loss_ends.push(ended.frame_index);
-                self.gap_anchors.push(super::Anchor {
-                    digest: ended.audio_digest,
-                    index: ended.frame_index,
-                    keypad: 0,
-                    is_redundant: self.is_feed_redundant(),
-                });
-            }
+            Kind::SourcesLagging(lagging) => self.restore_lagging_sources(lagging),
             Kind::LegStarted(started) => {
+                let previous_feed = self.feed;
                 (self.feed, self.preferred) = (started.leg, started.leg);
                 if !started.is_continuous() {
                     for input in &mut self.inputs {
@@ -113,14 +110,14 @@ impl Merger {
                             input.position = self.mark.frame_count;
                         }
                     }
-                    self.record_gap(started);
+                    self.record_gap(started, previous_feed);
                 }
                 let index = self.find_input(started.leg)?;
                 let input = &mut self.inputs[index];
                 // A superseded source can have become the feed only with its next rank.
                 let has_returned = !started.is_continuous() || input.rank < Some(self.logged_rank);
                 input.rank = input.next_rank.take_if(|_| has_returned).or(input.rank);
-                input.next_sequence = started.first_sequence();
+                (input.next_sequence, input.position_sequence) = (started.first_sequence(), None);
                 self.inputs[index].logged_offset =
                     Some(i64::from(self.mark.frame_count) - i64::from(started.first_sequence()));
                 self.inputs[index].alignment = Alignment::Aligned;
@@ -128,10 +125,12 @@ impl Merger {
             }
             Kind::LateFrames(late) => {
                 let frames = parse_packed::<CallerFrame>(&late.frames).ok()?;
+                self.record_late_frames(late.source, late.position, frames);
                 let index = self.find_input(late.source)?;
                 let input = &mut self.inputs[index];
                 input.next_sequence = frames.last()?.sequence + 1;
-                input.position = input.position.max(late.position);
+                (input.position, input.position_sequence) =
+                    (input.position.max(late.position), None);
             }
             _ => {}
         }

@@ -84,14 +84,20 @@ impl Merger {
                 .any(|feed| feed.source == self.feed && feed.is_redundant && feed.is_delivering)
     }
 
-    /// Aligns an input with the end of the log, although no audio shows that it has reached it.
-    pub(super) fn align_in_silence(&mut self, index: usize, effects: &mut Vec<Effect>) {
+    /// Records that an input passes logged audio which it may yet deliver.
+    pub(super) fn skip_logged_audio(&mut self, index: usize) {
         let input = &mut self.inputs[index];
-        let skipped = (self.anchors.iter())
-            .filter(|anchor| anchor.index >= input.cursor && anchor.is_redundant);
+        let skipped = (self.anchors.iter()).filter(|anchor| {
+            anchor.index >= input.cursor && (anchor.is_redundant || input.is_redundant)
+        });
         input.skipped_audio.anchors.extend(skipped);
         input.skipped_audio.mismatch_count = 0;
-        input.pending.clear();
+    }
+
+    /// Aligns an input with the end of the log, although no audio shows that it has reached it.
+    pub(super) fn align_in_silence(&mut self, index: usize, effects: &mut Vec<Effect>) {
+        self.skip_logged_audio(index);
+        self.inputs[index].pending.clear();
         self.align_input(index, self.mark.frame_count, effects);
     }
 

@@ -9,7 +9,7 @@ const SUCCESSOR: u32 = 2;
 
 /// Frames are characters: a letter is audio, `.` is suppressed, `_` is lost, `~` is on hold and a
 /// digit is the audio `k` with that key. In `log`, `|` is a gap and `/` a change of source without one.
-/// `!` is a frame that reveals a loss, `+` is audio and `=` a filler that confirms a silence, and `-` is digital silence.
+/// `!` is a frame that reveals a loss, `+` is audio and `=` a filler that confirms a silence, `-` is digital silence, and `^` a hold without a media path.
 struct Harness {
     merger: Merger,
     now: Timestamp,
@@ -73,8 +73,11 @@ impl Harness {
         });
     }
 
-    /// Simulates a takeover after which no logged frame has an anchor.
+    /// Simulates a takeover that reads no logged frame, because all are too old.
     fn restore_merger(&mut self) {
+        let mut effects = Vec::new();
+        (self.merger).log_lagging_sources(self.merger.get_mark().frame_count, &mut effects);
+        self.apply_effects(effects);
         self.merger = Merger::restore(&self.records, self.merger.get_mark().frame_count);
         (self.merger).restore_frames(self.now, self.now, &self.records, &[]);
         for (source, frame_count) in (0..).zip(self.sequences) {
@@ -104,6 +107,7 @@ impl Harness {
                     b'+' => (frame.flags, frame.audio[0]) = (CallerFrame::CONFIRMS_SILENCE, b'b'),
                     b'=' => frame.flags = CallerFrame::SUPPRESSED | CallerFrame::CONFIRMS_SILENCE,
                     b'~' => frame.flags = CallerFrame::ON_HOLD,
+                    b'^' => frame.flags = CallerFrame::ON_HOLD | CallerFrame::SUPPRESSED,
                     b'0'..=b'9' => (frame.keypad, frame.audio[0]) = (symbol, b'k'),
                     _ => frame.audio[0] = symbol,
                 }
@@ -374,7 +378,7 @@ fn backlog_of_a_copy_is_split_between_gaps_across_takeovers() {
     harness.restore_merger();
     harness.deliver(COPY, "f");
     harness.wait(300);
-    harness.assert_log("a|cd|ghijkl", &[(1, "b"), (3, "c"), (3, "de"), (3, "f")]);
+    harness.assert_log("a|cd|ghijkl", &[(1, "b"), (3, "e"), (3, "f")]);
 }
 
 #[test]
@@ -422,7 +426,7 @@ fn backlog_of_a_returning_owner_that_never_fed_is_late() {
     harness.deliver(SUCCESSOR, "b");
     harness.deliver(SUCCESSOR, "_d");
     harness.wait(300);
-    harness.assert_log("a|_c|_d", &[(1, "b")]);
+    harness.assert_log("a|_c|d", &[(1, "b")]);
 }
 
 #[test]
@@ -437,7 +441,7 @@ fn pending_audio_of_a_returning_owner_precedes_the_intermediate_owner() {
     harness.deliver(0, "_c");
     harness.deliver(SUCCESSOR, "_d");
     harness.wait(300);
-    harness.assert_log("a|_c|_d", &[(1, "b")]);
+    harness.assert_log("a|_c|d", &[(1, "b")]);
 }
 
 #[test]
@@ -466,7 +470,7 @@ fn backlog_of_an_owner_is_split_at_the_audio_of_a_copy_after_a_takeover() {
     harness.wait(300);
     harness.restore_merger();
     harness.deliver(0, "bcde");
-    harness.assert_log("a|cd|fg", &[(1, "b"), (3, "c"), (3, "de")]);
+    harness.assert_log("a|cd|fg", &[(1, "b"), (3, "e")]);
 }
 
 #[test]
@@ -572,7 +576,7 @@ fn backlog_is_split_at_the_audio_before_a_gap() {
     harness.wait(300);
     harness.restore_merger();
     harness.deliver(0, "bcde");
-    harness.assert_log("a|.cd|fg", &[(1, "bc"), (4, "de")]);
+    harness.assert_log("a|.cd|fg", &[(1, "b"), (4, "e")]);
 }
 
 #[test]
@@ -697,8 +701,7 @@ fn late_frames_are_logged_whatever_their_number() {
 }
 
 #[test]
-#[should_panic(expected = "a late frame repeats a logged one")]
-fn known_issue_late_frames_repeat_no_logged_frame_after_a_takeover() {
+fn late_frames_repeat_no_logged_frame_after_a_takeover() {
     let mut harness = Harness::new(true);
     harness.deliver(0, "abc");
     harness.deliver(COPY, "a");
@@ -881,7 +884,7 @@ fn copys_audio_of_a_loss_is_positioned_there_after_a_takeover() {
     harness.restore_merger();
     harness.deliver(0, "y");
     harness.deliver(COPY, &format!("bcd{rest}y"));
-    assert_eq!(harness.late[0], (3, "bc".to_owned()));
+    assert_eq!(harness.late, [(1, "bc".to_owned())]);
 }
 
 #[test]
@@ -937,6 +940,126 @@ fn new_copys_audio_is_kept_after_a_takeover_while_the_feed_has_only_fillers() {
     }
     let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
     assert_eq!(late, "bc");
+}
+
+#[test]
+fn copys_audio_on_hold_is_late_while_the_owner_delivers_nothing() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a~");
+    harness.deliver(COPY, "abc");
+    harness.merger.set_delivering(0, false);
+    harness.wait(300);
+    harness.assert_log("a~", &[(2, "bc")]);
+}
+
+#[test]
+fn copys_audio_is_late_in_a_hold_that_the_owner_cannot_hear() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a^");
+    harness.deliver(COPY, "abc");
+    harness.deliver(0, "^^");
+    harness.wait(300);
+    harness.assert_log("a---", &[(4, "bc")]);
+}
+
+#[test]
+fn silence_that_a_copy_reveals_as_a_loss_past_the_log_is_a_gap() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "abc");
+    harness.deliver(COPY, "a......!i");
+    harness.merger.set_delivering(0, false);
+    harness.wait(300);
+    harness.assert_log("abc|_i", &[]);
+}
+
+#[test]
+fn backlog_is_not_appended_after_the_late_audio_that_follows_it() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "...");
+    harness.wait(300);
+    harness.deliver(0, "bc");
+    harness.deliver(COPY, "b");
+    harness.wait(900);
+    harness.assert_log("a|...", &[(1, "bc"), (1, "b")]);
+}
+
+#[test]
+fn fillers_of_an_unreachable_source_do_not_make_it_the_feed() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.deliver(COPY, "abc");
+    harness.deliver(SUCCESSOR, "..");
+    for source in [COPY, SUCCESSOR] {
+        harness.merger.set_delivering(source, false);
+    }
+    harness.wait(900);
+    harness.merger.set_delivering(SUCCESSOR, true);
+    harness.deliver(SUCCESSOR, "bcd");
+    harness.wait(900);
+    harness.assert_log("a/bc/d", &[]);
+}
+
+#[test]
+fn first_audio_of_a_copy_is_kept_if_the_feed_stalls_before_a_match() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.wait(20);
+    harness.deliver(COPY, "bc");
+    for _ in 0..5 {
+        harness.deliver(0, ".");
+        harness.wait(200);
+    }
+    harness.assert_log("a.....", &[(6, "bc")]);
+}
+
+#[test]
+fn line_loss_before_the_owners_record_is_durable_does_not_supersede_its_rival() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.add_source(SUCCESSOR);
+    harness.merger.set_owner(SUCCESSOR, SUCCESSOR);
+    harness.merger.set_owner(0, 3);
+    harness.merger.set_owner_announced(false);
+    harness.deliver(0, "_b");
+    harness.deliver(SUCCESSOR, "c");
+    harness.wait(300);
+    harness.assert_log("a_b|c", &[]);
+}
+
+#[test]
+fn backlog_from_before_a_second_ownership_is_late() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.add_source(SUCCESSOR);
+    harness.merger.set_owner(SUCCESSOR, SUCCESSOR);
+    harness.merger.set_owner(0, 3);
+    harness.deliver(0, "_c");
+    harness.merger.record_backlog(SUCCESSOR, 1);
+    harness.merger.set_owner(SUCCESSOR, 4);
+    harness.wait(300);
+    harness.deliver(SUCCESSOR, "b");
+    harness.wait(300);
+    harness.assert_log("a|_c", &[(1, "b")]);
+}
+
+#[test]
+fn audio_of_a_long_backlog_is_deduplicated_and_positioned_after_a_takeover() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a");
+    let rest = "x".repeat(2 * OVERLAP_FRAME_COUNT as usize);
+    for symbol in format!("b_d__g{rest}").chars() {
+        harness.deliver(0, &symbol.to_string());
+    }
+    harness.merger = Merger::restore(&harness.records, harness.merger.get_mark().frame_count);
+    (harness.merger).restore_frames(harness.now, harness.now, &harness.records, &[]);
+    harness.merger.skip_acknowledged_frames(COPY, 1);
+    harness.deliver(COPY, "b_defg");
+    assert_eq!(harness.late, [(4, "ef".to_owned())]);
 }
 
 #[test]

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{RefusalReason, Released, SourceKind};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{CloseReason, SourceEnded};
+use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::owner::Condition;
 use super::source::{Attachment, Phase, Source};
@@ -54,6 +54,8 @@ impl MediaPaths {
         (source.resume_counter, source.played) = (attachment.resume_counter, attachment.played);
         (source.is_accepted, source.announced) = (false, None);
         (self.merger).skip_acknowledged_frames(source.get_number(), attachment.acknowledged_count);
+        let backlog_count = attachment.age_ms.unwrap_or(0) / FRAME_DURATION.as_millis() as u32;
+        (self.merger).record_backlog(source.get_number(), backlog_count);
         if source.get_number() == self.ownership.source {
             self.ownership.record_attachment();
         }
