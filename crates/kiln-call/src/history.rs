@@ -75,6 +75,8 @@ pub(crate) struct History {
     /// A change of source has left a gap since the last turn, or in that turn.
     has_leg_gap: bool,
     answers_leg_gap: bool,
+    /// The log index of the last change of source without a gap. A copy before it may lack key presses.
+    pub source_change_frame: Option<u32>,
     /// Frames have arrived after their gap was logged, since the last turn.
     has_late_frames: bool,
     /// Gaps since the last committed word.
@@ -132,6 +134,7 @@ impl History {
                 self.has_leg_gap = true;
                 self.add_gap(record.frame_count..record.frame_count)
             }
+            Some(Kind::LegStarted(_)) => self.source_change_frame = Some(record.frame_count),
             Some(Kind::GapDetected(gap)) => self.add_gap(gap.first_frame..gap.end_frame),
             Some(Kind::UtteranceFinalized(utterance)) => self.add_utterance(utterance),
             Some(Kind::StepStarted(step)) => {

@@ -56,6 +56,11 @@ impl LateSpeech {
     pub fn apply_record(&mut self, record: &Record) {
         match &record.kind {
             Some(Kind::LateFrames(late)) => {
+                // Late frames also fill a loss, at which the source does not change.
+                self.leg_start = self.leg_start.or(Some(late.position));
+                if let Err(index) = self.open_gaps.binary_search(&late.position) {
+                    self.open_gaps.insert(index, late.position);
+                }
                 let frames = parse_packed::<CallerFrame>(&late.frames).unwrap_or_default();
                 (self.frames).extend(
                     frames

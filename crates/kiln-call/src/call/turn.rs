@@ -196,7 +196,12 @@ impl Call {
             .gaps
             .iter()
             .cloned()
-            .chain(self.line.get_open_gap());
+            .chain(self.line.get_open_gap())
+            .chain(
+                (self.history.source_change_frame)
+                    .filter(|_| last_part.is_keypad)
+                    .map(|frame| frame..frame),
+            );
         let may_hide_words = |gap: &Range<u32>| {
             let touches_gap =
                 |part: &TurnPart| gap.start <= part.frames.end && gap.end >= part.frames.start;

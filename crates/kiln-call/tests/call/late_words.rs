@@ -159,3 +159,70 @@ fn late_answer_to_an_offer_repeats_it_without_the_reprompt_delay() {
     assert_contains(&session.listen_to_reply(), "approve?");
     assert!(session.wait_for_agent() > 4_000);
 }
+
+#[test]
+fn request_that_played_into_an_outage_is_repeated() {
+    let mut session = start_with_late_word();
+    session.wait_for_agent();
+    session.send_frames(ScriptFrame::Silence, CallerFrame::SUPPRESSED, 4_000);
+    session.send_frame(ScriptFrame::Silence, CallerFrame::REVEALS_LOSS, 0);
+    let start = session.get_time();
+    session.send_silence(4_400);
+    assert_contains(&session.get_heard_text(start), "again?");
+}
+
+#[test]
+fn reply_to_late_words_that_is_interrupted_in_its_first_sentence_is_repeated() {
+    let mut session = start_with_late_word();
+    session.say_sentence("the floor is ruined");
+    session.wait_for_words("Sorry, the line");
+    assert_contains(&session.take_turn("the sofa is wet"), "line broke up");
+    assert_contains(&session.take_turn("the sofa is wet"), "anything else?");
+}
+
+#[test]
+fn word_that_is_partly_in_a_loss_is_transcribed_with_its_logged_part() {
+    for has_takeover in [false, true] {
+        let mut session = Session::start_with_open_claim();
+        session.send_frames(ScriptFrame::Silence, CallerFrame::LOST, 200);
+        let position = session.host.call.get_frame_count();
+        session.send_word_part("ceiling", 10..18);
+        append_late_word(&mut session, position, 4..10);
+        if has_takeover {
+            session.send_silence(100);
+            session.host.take_over(true, false);
+        }
+        session.send_silence(1_000);
+        let text = session.iter_records().find_map(|kind| match kind {
+            Kind::LateTranscript(late) => Some(late.words[0].text.as_str()),
+            _ => None,
+        });
+        assert_eq!(text, Some("ceiling"), "{has_takeover}");
+    }
+}
+
+#[test]
+fn keys_directly_after_a_copy_fed_the_log_have_a_gap() {
+    for (delay_ms, expected) in [(200, true), (3_000, false)] {
+        let mut session = Session::start_with_open_claim();
+        session
+            .host
+            .append_media_record(Kind::LegStarted(LegStarted {
+                is_continuous: Some(true),
+                ..Default::default()
+            }));
+        session.send_silence(delay_ms);
+        for key in *b"500#" {
+            session.send_frame(ScriptFrame::Silence, 0, key);
+            session.send_silence(200);
+        }
+        session.send_silence(1_000);
+        let has_gap = session.iter_records().find_map(|kind| match kind {
+            Kind::StepCommitted(step) if step.input.transcript == "5 0 0 #" => {
+                Some(step.input.has_gap)
+            }
+            _ => None,
+        });
+        assert_eq!(has_gap, Some(expected), "{delay_ms} ms");
+    }
+}
