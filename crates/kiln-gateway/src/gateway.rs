@@ -514,7 +514,10 @@ impl Gateway {
                 .check_interval(CHECK_INTERVAL, silence_weight),
             is_draining: self.drain_deadline.is_some(),
             reads_masked_tokens: Some(true),
-            is_slow: self.is_slow() || now < self.context.starved_until,
+            // A controller acts once this has lasted, so the gateway does not wait as well.
+            is_slow: self.is_slow()
+                || self.context.driver.client.are_all_links_late()
+                || now < self.context.starved_until,
         };
         self.is_evacuating &= report.is_slow;
         let client = &mut self.context.driver.client;

@@ -296,6 +296,11 @@ impl LinkMonitor {
         }
     }
 
+    /// Returns whether the last message of the peer at `index` was late.
+    pub fn is_late(&self, index: usize) -> bool {
+        (self.find_link(index)).is_some_and(|link| link.late_since.is_some())
+    }
+
     /// Returns why the peer at `index` is `Down` or `Slow`.
     pub fn get_avoidance_reason(&self, index: usize) -> Option<AvoidanceReason> {
         self.find_link(index)?.get_avoidance_reason(self.clock)

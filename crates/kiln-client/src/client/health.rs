@@ -44,6 +44,15 @@ impl<Id: Copy + Eq> Client<Id> {
             .fold(LinkState::Down, LinkState::min)
     }
 
+    /// Returns whether some controller has a quorum, and the last message of each such one was late.
+    pub fn are_all_links_late(&self) -> bool {
+        (self.connections.iter())
+            .filter(|(_, connection)| connection.quorum_group_mask != 0)
+            .map(|(index, _)| self.monitor.is_late(index))
+            .min()
+            .unwrap_or(false)
+    }
+
     /// Returns whether a live controller reports room for a new call.
     pub fn has_capacity(&self) -> bool {
         self.iter_live_connections()

@@ -6,12 +6,15 @@ use kiln_protocol::record::CloseReason;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::apology::{Apology, Step};
+use super::source::IDLE_TIMEOUT;
 use super::{Call, Context, Phase};
 use crate::leg::LegOutcome;
 use crate::media::Media;
 
 /// How many frames' time the call stays open after the gateway has hung up.
 const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
+/// The same while the carrier still sends audio: the 32 s of a SIP transaction.
+const MAX_FRAMES_AFTER_HANG_UP: usize = 1600;
 /// For this long after it was cut off, a gateway may not know that its SIP calls were adopted.
 const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
 /// With no packet for this long, the call is released without a request to the carrier.
@@ -92,6 +95,8 @@ impl Call {
             return;
         }
         let is_on_hold = matches!(&self.media, Media::Rtp(session, _) if session.is_on_hold());
+        let is_receiving = matches!(&self.media, Media::Rtp(session, _)
+            if now - session.last_received_at < IDLE_TIMEOUT);
         let frame_count = if is_deferred {
             1
         } else {
@@ -120,6 +125,8 @@ impl Call {
                 _ if matches!(self.media, Media::None) => self.end_source(now, context),
                 _ if is_deferred => {}
                 1..FRAMES_IN_FLIGHT_AT_HANG_UP => {}
+                // The BYE may be lost, or be rejected after another gateway's re-INVITE.
+                ..MAX_FRAMES_AFTER_HANG_UP if is_receiving => {}
                 _ => self.close(now, context, CloseReason::PlatformFailure),
             },
         }

@@ -189,3 +189,28 @@ fn draining_gateway_that_is_cut_off_exits_only_after_its_frames_are_logged() {
     let outcome = run_without_failures(&scenario);
     assert!(get_count(&outcome, "controller.late_frames") > 0);
 }
+
+#[test]
+fn calls_leave_a_delayed_gateway_within_two_seconds() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.call_count = 12;
+    scenario.faults = vec![build_fault(Action::Delay, &[0], 8, 2)];
+    let outcome = run_without_failures(&scenario);
+    assert!(get_count(&outcome, "controller.owner_changes") > 0);
+}
+
+#[test]
+fn audio_after_a_rejected_bye_is_logged() {
+    // Each rejected re-INVITE raises the CSeq above that of the first gateway's BYE.
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.reinvite_rejection_probability = 1.0;
+    for caller in scenario.workload.caller_types.values_mut() {
+        caller.silence_timeout_ms = 20_000.0;
+    }
+    scenario.faults = vec![build_fault(Action::Partition, &[0], 8, 16)];
+    let outcome = run_scenario(&scenario);
+    assert!(get_count(&outcome, "gateway.carrier_calls_failed") > 0);
+    let mut failures = outcome.failures;
+    failures.retain(|failure| failure.check != "no_progress");
+    assert_eq!(failures, []);
+}
