@@ -117,6 +117,7 @@ impl LoggedFrames {
     pub fn append_frames(&mut self, frames: &[CallerFrame]) {
         self.digests.reserve(frames.len());
         self.offsets.reserve(frames.len());
+        let mut unconfirmed_count = 0;
         for frame in frames {
             let sample = FrameSample {
                 index: self.len(),
@@ -134,6 +135,16 @@ impl LoggedFrames {
                 self.samples.push(sample);
             }
             self.offsets.push(offsets.unwrap_or_default());
+            if frame.has_flag(CallerFrame::REVEALS_LOSS) {
+                (self.loss_indexes).extend(sample.index - unconfirmed_count..sample.index);
+            }
+            let is_resolved = frame.has_flag(
+                CallerFrame::LOST | CallerFrame::REVEALS_LOSS | CallerFrame::CONFIRMS_SILENCE,
+            );
+            unconfirmed_count = match frame.has_flag(CallerFrame::SUPPRESSED) && !is_resolved {
+                true => unconfirmed_count + 1,
+                false => 0,
+            };
             if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS) {
                 self.loss_indexes.push(sample.index);
             }

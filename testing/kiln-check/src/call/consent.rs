@@ -185,7 +185,7 @@ impl CallCheck<'_> {
         let runs = self
             .iter_runs_after(first_frame)
             .filter(|run| !run.first.is_fixed_prompt)
-            .take_while(|run| run.first.text.as_str() != "offer")
+            .take_while(|run| !starts_request(run))
             .skip_while(|run| run.first.text.as_str() != "Paying");
         let first_run = runs.clone().next()?;
         let get_step = |run: &HeardRun| (run.first.turn, run.first.step, run.get_epoch());
@@ -197,11 +197,11 @@ impl CallCheck<'_> {
         Some(start..end)
     }
 
-    /// Returns whether the agent began to state an offer between the two frames.
+    /// Returns whether the agent began a request for approval between the two frames.
     fn has_repeated_request(&self, first_frame: u32, end_frame: u32) -> bool {
         self.iter_runs_after(first_frame)
             .take_while(|run| self.observation.count_frames_by(run.first_arrival) <= end_frame)
-            .any(|run| run.first.text.as_str() == "offer")
+            .any(starts_request)
     }
 
     /// Returns the last offered amount that the caller had heard before `frame`. A word is heard if
@@ -227,4 +227,9 @@ impl CallCheck<'_> {
         let texts: Vec<_> = words.iter().map(|word| word.text.as_str()).collect();
         classify_reply(&texts.join(" ")).offer_amount
     }
+}
+
+/// A request states the offer, or else says "That's not done yet" and asks only for the key.
+fn starts_request(run: &crate::observation::HeardRun) -> bool {
+    matches!(run.first.text.as_str(), "offer" | "done")
 }

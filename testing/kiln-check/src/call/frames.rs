@@ -223,7 +223,9 @@ impl CallCheck<'_> {
         log_indexes: &LogIndexes,
     ) -> bool {
         let observation = self.observation;
-        let gateway = observation.find_gateway(frames.end as u32);
+        let [main_gateway, copy_gateway] = observation.find_gateways(frames.end as u32);
+        let gateway =
+            (copy_gateway.filter(|_| self.is_from_copy(positions.end - 1))).or(main_gateway);
         let missing_frames: Vec<_> = observation
             .iter_delivered(frames.start as u32..frames.end as u32)
             .filter(|frame| !log_indexes.late_frames.contains_key(frame))

@@ -13,9 +13,14 @@ use crate::observation::Transport;
 const MAX_CARRIER_OFFSET_FRAMES: u32 = 10;
 
 impl CallCheck<'_> {
-    /// Returns whether a copy to which the carrier sends no keys logged `frame` at
-    /// `log_index`, and the main stream delivered it to no working gateway.
-    fn is_key_missing_from_copy(&self, frame: u32, log_index: u32) -> bool {
+    /// Returns whether the log has `frame` only from a copy to which the carrier sends no keys, and
+    /// the main stream delivered it to no working gateway.
+    fn is_key_missing_from_copy(&self, frame: u32, log_indexes: &LogIndexes) -> bool {
+        let is_from_copy = match log_indexes.get(frame) {
+            Some(log_index) => self.is_from_copy(log_index),
+            None => (log_indexes.late_frames.get(&frame))
+                .is_some_and(|(source, _)| self.is_copy((*source).into())),
+        };
         let observation = self.observation;
         let has_main_stream_failed = match observation.find_gateways(frame) {
             [Some(gateway), Some(_)] => {
@@ -25,11 +30,11 @@ impl CallCheck<'_> {
             }
             _ => true,
         };
-        observation.has_keyless_copy && has_main_stream_failed && self.is_from_copy(log_index)
+        observation.has_keyless_copy && has_main_stream_failed && is_from_copy
     }
 
     /// Returns whether a redundant source logged the frame at `log_index`.
-    fn is_from_copy(&self, log_index: u32) -> bool {
+    pub(super) fn is_from_copy(&self, log_index: u32) -> bool {
         let source = self
             .log
             .records
@@ -41,8 +46,12 @@ impl CallCheck<'_> {
                 }
                 _ => None,
             });
+        source.is_some_and(|source| self.is_copy(source))
+    }
+
+    fn is_copy(&self, source: u32) -> bool {
         self.iter_record_kinds().any(|kind| {
-            matches!(kind, Kind::SourceStarted(started) if Some(started.source) == source && started.is_redundant)
+            matches!(kind, Kind::SourceStarted(started) if started.source == source && started.is_redundant)
         })
     }
 
@@ -97,11 +106,10 @@ impl CallCheck<'_> {
                     matches!(kind, Kind::LateTranscript(late) if indexes.contains(&late.position)
                         && late.words.iter().any(|word| parse_key(&word.text) == Some(key.into())))
                 });
-                let exemption = match (late_record_index, log_indexes.get(frame)) {
-                    (Some(index), _) => self.find_late_input_exemption(frame..frame + 1, index),
-                    (None, index) => index
-                        .filter(|index| self.is_key_missing_from_copy(frame, *index))
-                        .map(|_| Exemption::KeysMissingFromCopy),
+                let exemption = match late_record_index {
+                    Some(index) => self.find_late_input_exemption(frame..frame + 1, index),
+                    None => (self.is_key_missing_from_copy(frame, log_indexes))
+                        .then_some(Exemption::KeysMissingFromCopy),
                 };
                 let is_delivered = log_indexes.get(frame).is_some()
                     || log_indexes.late_frames.contains_key(&frame);

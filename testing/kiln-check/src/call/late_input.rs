@@ -14,6 +14,8 @@ use crate::observation::HeardRun;
 const LOSS_NOTICES: [&str; 3] = ["say that again", "line broke up", "I missed that"];
 /// These say nothing in a withdrawal but that the caller withdraws.
 const REFUSAL_WORDS: [&str; 7] = ["no", "not", "wait", "don't", "pay", "it", "that"];
+/// These say nothing in an approval but that the caller approves.
+const APPROVAL_WORDS: [&str; 8] = ["yes", "go", "ahead", "please", "i", "approve", "pay", "it"];
 
 impl CallCheck<'_> {
     /// Judges the input at `frames`, which is in the late transcript at `record_index`. Returns
@@ -26,8 +28,9 @@ impl CallCheck<'_> {
         if self.has_heard_request(frames.clone()) {
             Some(Exemption::WordsInLateTranscripts)
         } else {
-            let next_question =
-                (self.iter_runs_after(frames.end)).find_map(|run| self.find_question(run));
+            let next_question = (self.iter_runs_after(frames.end))
+                .filter(|run| self.iter_steps().any(|step| is_last_word(run, step)))
+                .find_map(|run| self.find_question(run));
             (next_question != Some(Question::AnythingElse)
                 && !self.has_continued_after(record_index))
             .then_some(Exemption::LateWordsAtCallEnd)
@@ -35,13 +38,20 @@ impl CallCheck<'_> {
     }
 
     /// Returns whether, after `frames`, the caller heard of the loss, the question that they answered,
-    /// or that the refusal in them took effect.
+    /// or that the refusal in them, or of the approval in them, took effect.
     fn has_heard_request(&self, frames: Range<u32>) -> bool {
         let runs = &self.observation.heard_runs;
         let earlier_runs = &runs[..runs.len() - self.iter_runs_after(frames.start + 1).count()];
+        // The greeting, which is no step, asks for the policy number.
         let answered_question = (earlier_runs.iter().rev())
             .find_map(|run| self.find_question(run))
+            .or(Some(Question::PolicyNumber))
             .filter(|question| *question != Question::AnythingElse);
+        let is_withdrawn_approval = self.observation.decisions.windows(2).any(|pair| {
+            (pair[0].is_approval && pair[0].first_frame <= frames.start)
+                && (!pair[1].is_approval && frames.end <= pair[1].first_frame)
+        }) && (self.observation.spoken_words.iter())
+            .all(|word| word.frames != frames || APPROVAL_WORDS.contains(&word.text.as_str()));
         let is_refusal = answered_question == Some(Question::Approval)
             && (self.observation.decisions.iter())
                 .rfind(|decision| decision.first_frame <= frames.start)
@@ -61,7 +71,8 @@ impl CallCheck<'_> {
                 .or(reply.question);
             LOSS_NOTICES.iter().any(|notice| text.contains(notice))
                 || (question.is_some() && question == answered_question)
-                || (is_refusal && reply.payout == Some(PayoutStatement::NotPaid))
+                || ((is_refusal || is_withdrawn_approval)
+                    && reply.payout == Some(PayoutStatement::NotPaid))
         })
     }
 
@@ -86,16 +97,19 @@ impl CallCheck<'_> {
                 return matches!(kind, Kind::LineClosed(closed) if closed.reason() == CloseReason::AgentHungUp);
             };
             let reply = classify_reply(&step.reply);
-            let word_count = step.reply.split_whitespace().count();
             (observation.heard_runs.iter())
-                .filter(|run| is_part_of_step(run, step))
-                .filter(|run| usize::from(run.first.word_index) + 1 == word_count)
+                .filter(|run| is_last_word(run, step))
                 .any(|run| {
                     observation.count_frames_by(run.last_arrival) <= observation.last_turn_frame
                         || reply.is_call_ending || reply.question == Some(Question::AnythingElse)
                 })
         })
     }
+}
+
+fn is_last_word(run: &HeardRun, step: &StepCommitted) -> bool {
+    is_part_of_step(run, step)
+        && usize::from(run.first.word_index) + 1 == step.reply.split_whitespace().count()
 }
 
 fn is_part_of_step(run: &HeardRun, step: &StepCommitted) -> bool {
