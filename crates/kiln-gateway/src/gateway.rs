@@ -349,8 +349,10 @@ impl Gateway {
         status
     }
 
+    /// A controller moves calls only once this has lasted, so it includes links that are not yet `Slow`.
     fn is_slow(&self) -> bool {
-        self.context.driver.client.get_best_link_state() == LinkState::Slow
+        let client = &self.context.driver.client;
+        client.get_best_link_state() == LinkState::Slow || client.are_all_links_late()
     }
 
     fn has_room(&self) -> bool {
@@ -514,10 +516,7 @@ impl Gateway {
                 .check_interval(CHECK_INTERVAL, silence_weight),
             is_draining: self.drain_deadline.is_some(),
             reads_masked_tokens: Some(true),
-            // A controller acts once this has lasted, so the gateway does not wait as well.
-            is_slow: self.is_slow()
-                || self.context.driver.client.are_all_links_late()
-                || now < self.context.starved_until,
+            is_slow: self.is_slow() || now < self.context.starved_until,
         };
         self.is_evacuating &= report.is_slow;
         let client = &mut self.context.driver.client;

@@ -296,9 +296,9 @@ impl LinkMonitor {
         }
     }
 
-    /// Returns whether the last message of the peer at `index` was late.
+    /// Returns whether the messages of the peer at `index` have been late for a quarter of the time that makes it `Slow`.
     pub fn is_late(&self, index: usize) -> bool {
-        (self.find_link(index)).is_some_and(|link| link.late_since.is_some())
+        (self.find_link(index)).is_some_and(|link| link.is_late_for(SLOW_TIMEOUT / 4, self.clock))
     }
 
     /// Returns why the peer at `index` is `Down` or `Slow`.

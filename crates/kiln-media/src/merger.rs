@@ -435,6 +435,8 @@ impl Merger {
             .min_by_key(|index| {
                 let input = &self.inputs[*index];
                 (
+                    // Such a copy may yet match what another source logs.
+                    input.is_redundant && !self.can_feed(now, input),
                     !self.is_continuous(input),
                     input.source != self.preferred,
                     input.rank,

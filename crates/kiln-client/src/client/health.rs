@@ -44,7 +44,7 @@ impl<Id: Copy + Eq> Client<Id> {
             .fold(LinkState::Down, LinkState::min)
     }
 
-    /// Returns whether some controller has a quorum, and the last message of each such one was late.
+    /// Returns whether some controller has a quorum, and the messages of each such one are late.
     pub fn are_all_links_late(&self) -> bool {
         (self.connections.iter())
             .filter(|(_, connection)| connection.quorum_group_mask != 0)

@@ -8,7 +8,7 @@ use kiln_protocol::record::record::Kind;
 use zerocopy::IntoBytes;
 
 use super::input::{Alignment, Input, compute_digest};
-use super::{Anchor, FEED_TIMEOUT, Merger, OVERLAP_FRAME_COUNT};
+use super::{FEED_TIMEOUT, Merger, OVERLAP_FRAME_COUNT};
 use crate::Effect;
 
 /// The flags that say nothing about the caller's audio.

@@ -6,6 +6,7 @@ use super::*;
 
 const COPY: u32 = 1;
 const SUCCESSOR: u32 = 2;
+const SECOND_COPY: u32 = 5;
 
 /// Frames are characters: a letter is audio, `.` is suppressed, `_` is lost, `~` is on hold and a
 /// digit is the audio `k` with that key. In `log`, `|` is a gap and `/` a change of source without one.
@@ -13,7 +14,7 @@ const SUCCESSOR: u32 = 2;
 struct Harness {
     merger: Merger,
     now: Timestamp,
-    sequences: [u32; 5],
+    sequences: [u32; 6],
     records: Vec<Record>,
     log: String,
     late: Vec<(u32, String)>,
@@ -43,7 +44,7 @@ impl Harness {
         let mut harness = Self {
             merger: Merger::new(now, true),
             now,
-            sequences: [0; 5],
+            sequences: [0; 6],
             records: Vec::new(),
             log: String::new(),
             late: Vec::new(),
@@ -58,7 +59,7 @@ impl Harness {
     fn add_source(&mut self, source: u32) {
         let started = SourceStarted {
             source,
-            is_redundant: source == COPY,
+            is_redundant: [COPY, SECOND_COPY].contains(&source),
             ..Default::default()
         };
         self.merger.add_source(&started);
@@ -1060,6 +1061,22 @@ fn audio_of_a_long_backlog_is_deduplicated_and_positioned_after_a_takeover() {
     harness.merger.skip_acknowledged_frames(COPY, 1);
     harness.deliver(COPY, "b_defg");
     assert_eq!(harness.late, [(4, "ef".to_owned())]);
+}
+
+#[test]
+fn copy_behind_a_gap_repeats_no_audio_of_a_second_copy() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "1");
+    harness.wait(300);
+    harness.add_source(SECOND_COPY);
+    for copy in [COPY, SECOND_COPY] {
+        harness.deliver(copy, "bc");
+    }
+    harness.wait(300);
+    harness.assert_log("a|1|bc", &[]);
 }
 
 #[test]

@@ -205,9 +205,10 @@ fn audio_after_a_rejected_bye_is_logged() {
     let mut scenario = build_scenario(Protocol::Sip);
     scenario.reinvite_rejection_probability = 1.0;
     for caller in scenario.workload.caller_types.values_mut() {
-        caller.silence_timeout_ms = 20_000.0;
+        caller.silence_timeout_ms = 12_000.0;
     }
-    scenario.faults = vec![build_fault(Action::Partition, &[0], 8, 16)];
+    scenario.faults = vec![build_fault(Action::Partition, &[0], 8, 35)];
+    scenario.fault_period = Duration::from_secs(45);
     let outcome = run_scenario(&scenario);
     assert!(get_count(&outcome, "gateway.carrier_calls_failed") > 0);
     let mut failures = outcome.failures;
