@@ -190,7 +190,15 @@ impl Cluster {
         nodes: &mut Vec<&'a NodeSpec>,
     ) -> Result<Vec<&'a NodeSpec>> {
         let status = self.fetch_status()?;
-        let is_expired = |node: &NodeSpec| has_failure(&status, node, EXPIRED_CERTIFICATE);
+        // The nodes of a host share a certificate, and one may have failed to answer in time.
+        let expired_hosts = BTreeSet::from_iter(
+            (self.nodes.iter())
+                .filter(|node| has_failure(&status, node, EXPIRED_CERTIFICATE))
+                .map(|node| &node.host),
+        );
+        let is_expired = |node: &NodeSpec| {
+            status.failures.contains_key(&node.name) && expired_hosts.contains(&node.host)
+        };
         let controllers = Vec::from_iter(
             self.nodes
                 .iter()

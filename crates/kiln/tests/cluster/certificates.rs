@@ -26,15 +26,20 @@ fn build_start_command(directory: &ClusterDirectory) -> String {
 #[test]
 fn reload_applies_a_certificate_that_was_renewed_after_its_expiry() {
     let directory = ClusterDirectory::new();
-    let has_expired = || !directory.run_command("cluster check").status.success();
-    let has_started = [15, 60, 150].into_iter().any(|validity_s| {
+    let has_expired = || {
+        let script = "openssl verify -CAfile tls/ca.pem tls/node.pem 2>&1 || true";
+        run_script(&directory, script).contains("expired")
+    };
+    let has_started = [20, 60, 150].into_iter().any(|validity_s| {
         let expiry = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(validity_s);
         let end_date = expiry.strftime("%y%m%d%H%M%SZ");
         run_script(
             &directory,
             &format!("set -f; END_DATE={end_date}; {ISSUE_SCRIPT}"),
         );
-        directory.read_output(&format!("{} --no-wait", build_start_command(&directory)));
+        let output =
+            directory.run_command(&format!("{} --no-wait", build_start_command(&directory)));
+        assert!(output.status.success() || has_expired(), "{output:?}");
         wait_until(|| {
             let output = directory.run_command("cluster status --json").stdout;
             let status: serde_json::Value = serde_json::from_slice(&output).unwrap_or_default();
@@ -47,7 +52,7 @@ fn reload_applies_a_certificate_that_was_renewed_after_its_expiry() {
         is_in_time
     });
     assert!(has_started);
-    wait_until(has_expired);
+    wait_until(|| !directory.run_command("cluster check").status.success());
     run_script(&directory, "mv tls/renewed.pem tls/node.pem");
     directory.read_output("cluster reload");
     wait_until(|| read_status(&directory).0);

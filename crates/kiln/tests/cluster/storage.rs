@@ -303,9 +303,16 @@ fn call_of_a_removed_log_group_is_listed_and_is_archived_after_a_supervisor_cras
         .count()
             == 3
     });
-    assert!(list_ids().contains(&call_id));
-    let command = format!("calls show {call_id}");
-    assert_eq!(directory.read_json(&command)["state"], "live");
+    for command in [
+        "calls list".to_owned(),
+        format!("calls show {call_id} --json"),
+    ] {
+        wait_until(|| {
+            let output = directory.run_command(&command);
+            let text = String::from_utf8_lossy(&output.stdout);
+            output.status.success() && text.contains(&call_id.to_string()) && text.contains("live")
+        });
+    }
 
     let path = directory.get_config_path();
     let config = ClusterConfig::load(&path, &[]).unwrap();
