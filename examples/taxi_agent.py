@@ -9,8 +9,11 @@ FARES = {"airport": 40, "station": 12}
 
 async def answer_caller(step: Step) -> None:
     destination = next((word for word in step.transcript.split() if word in FARES), None)
-    if destination:
-        digits = "".join(filter(str.isdigit, step.caller_number))
+    digits = "".join(filter(str.isdigit, step.caller_number))
+    if destination and not digits.strip("0"):
+        # Callers who withhold their number would share one business key.
+        step.say_text("Sorry, I cannot book a taxi from a withheld number.")
+    elif destination:
         step.request_consent(
             "book_taxi",
             {"destination": destination, "fare": FARES[destination]},

@@ -10,10 +10,13 @@ opposite. Otherwise the rest of the clause is replaced.
 **Failed attempt.** The first filter took any listed verb for an outcome, and dropped the rest of the reply. An independent test of it, by a model, lost "call 999" after "You have done the right thing". The verb now needs
 a fitting subject in a statement, and only its clause is replaced.
 
+That filter then passed 10 of 12 untrue wordings in a further test, because the subject had to stand next to the verb. Now "has been" counts after any subject, a clause without a subject takes
+that of its sentence, and a modal excuses only the verb that it governs.
+
 Asking a second completion to judge the first was rejected: it doubles the latency, and trusts the same model.
 
 **Cost.** Such a clause starts later. A true statement can be withheld, such as one that repeats what the caller said.
 
 **Open.** Word lists cannot cover all wording, other languages or amounts: `known_issue_outcome_in_unknown_wording_is_not_spoken`. The filter was tested with a mock model only.
 
-**Test.** `outcome_that_no_result_supports_is_not_spoken` in `kiln-language-model`.
+**Tests.** `outcome_that_no_result_supports_is_not_spoken` and `outcome_is_recognized_after_any_subject_and_across_clauses` in `kiln-language-model`.

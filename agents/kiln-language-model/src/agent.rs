@@ -12,11 +12,12 @@ use serde_json::{Value, json};
 
 use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
-use crate::outcome_filter::{OutcomeFilter, ToolFacts};
+use crate::outcome_filter::OutcomeFilter;
+use crate::tool_facts::ToolFacts;
 
 /// The state is logged with every step, so the messages of earlier turns are dropped beyond this size.
 const MAX_HISTORY_BYTES: usize = 16 << 10;
-/// Completions in one step. Each after the first follows an invalid tool call.
+/// Completions in one step. Each after the first follows an invalid tool call or the token limit.
 const MAX_COMPLETION_COUNT: usize = 2;
 /// Actions between two turns of the caller.
 const MAX_ACTION_COUNT: u32 = 6;
@@ -51,7 +52,7 @@ pub struct State {
     pending_calls: Vec<FunctionCall>,
     /// `caller_number`, and the last successful result of each tool.
     trusted_values: Value,
-    /// The tools whose last call may have taken effect without a result.
+    /// The tools of which a call has taken effect, or may have.
     unsettled_tools: BTreeSet<String>,
     /// Actions since the caller's last turn.
     action_count: u32,
@@ -123,7 +124,7 @@ impl LanguageModelAgent {
                 name: name.clone(),
                 needs_consent: tool.consent.is_some(),
                 result: state.trusted_values[name].clone(),
-                is_unsettled: state.unsettled_tools.contains(name)
+                may_have_applied: state.unsettled_tools.contains(name)
                     || state.pending_calls.iter().any(|call| call.name == *name),
             })
             .collect()
@@ -270,6 +271,10 @@ impl StreamingAgent for LanguageModelAgent {
                 .client
                 .stream_completion(&request, &mut filter, speech)
                 .await?;
+            let Some(calls) = calls else {
+                has_answered = false;
+                continue;
+            };
             if calls.is_empty() {
                 has_answered |= !speech.get_text()[text_length..].trim().is_empty();
                 break;
@@ -347,12 +352,11 @@ impl State {
             _ => self.pending_calls.remove(index),
         };
         let body: Value = serde_json::from_str(&result.body).unwrap_or_default();
-        match result.status() {
-            ActionStatus::Parked | ActionStatus::Duplicate => {
-                self.unsettled_tools.insert(result.tool.clone())
-            }
-            _ => self.unsettled_tools.remove(&result.tool),
-        };
+        if let ActionStatus::Succeeded | ActionStatus::Parked | ActionStatus::Duplicate =
+            result.status()
+        {
+            self.unsettled_tools.insert(result.tool.clone());
+        }
         let status = match result.status() {
             ActionStatus::Succeeded => {
                 self.trusted_values[&result.tool] = body.clone();

@@ -102,14 +102,15 @@ impl ChatClient {
         })
     }
 
-    /// Streams the completion of `request` through `filter` to `speech`, and returns its tool calls.
+    /// Streams the completion of `request` through `filter` to `speech`, and returns its tool calls, or
+    /// `None` if the token limit cut its text off.
     /// No error quotes the response, which may repeat the caller's words.
     pub async fn stream_completion(
         &self,
         request: &Value,
         filter: &mut OutcomeFilter,
         speech: &mut Speech,
-    ) -> Result<Vec<FunctionCall>> {
+    ) -> Result<Option<Vec<FunctionCall>>> {
         speech.extend_timeout(self.timeout);
         let mut builder = self.http.post(&self.url).json(request);
         if let Some(api_key) = &self.api_key {
@@ -178,7 +179,11 @@ impl ChatClient {
             "the response of {} ended before its `finish_reason`",
             self.url
         );
+        if is_truncated && calls.0.is_empty() {
+            filter.discard_unspoken_text();
+            return Ok(None);
+        }
         speech.say_text(&filter.flush_text());
-        Ok(calls.into_calls(is_truncated))
+        Ok(Some(calls.into_calls(is_truncated)))
     }
 }

@@ -16,11 +16,12 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_RESULT_BYTES: usize = 8 << 10;
 
 /// The default `success_values`.
-const SUCCESS_VALUES: &str = "ok success succeeded successful done complete completed paid settled confirmed booked true 200 201";
+pub(crate) const SUCCESS_VALUES: &str = "ok success succeeded successful done complete completed paid settled confirmed booked true 200 201";
 /// Further defaults for a tool without `consent`. For a payment, these may precede the outcome.
 const CREATION_VALUES: &str =
     "created open opened new active received accepted approved submitted sent saved updated";
-const FAILURE_VALUES: &str = "failed failure error declined rejected canceled cancelled false";
+pub(crate) const FAILURE_VALUES: &str =
+    "failed failure error declined rejected canceled cancelled false";
 const PENDING_VALUES: &str = "pending processing queued in_progress in_transit";
 
 /// Builds the tools of `settings`. A tool whose `url` is a path goes to `base_url` with `base_token`.
@@ -136,7 +137,18 @@ fn classify_body(tool: &ToolSettings, result: &Value) -> BodyOutcome {
         // A read's other fields may describe what was read.
         return BodyOutcome::Success;
     }
-    let status = match &result["status"] {
+    let status = match result {
+        Value::Array(results) => {
+            let is_success = |result| matches!(classify_body(tool, result), BodyOutcome::Success);
+            return match !results.is_empty() && results.iter().all(is_success) {
+                true => BodyOutcome::Success,
+                false => BodyOutcome::Unknown,
+            };
+        }
+        Value::Object(_) => &result["status"],
+        _ => result,
+    };
+    let status = match status {
         _ if is_set(&result["errors"]) || *result == false => return BodyOutcome::Failure,
         Value::Null => return BodyOutcome::Success,
         Value::String(text) => text.clone(),
@@ -154,6 +166,9 @@ fn classify_body(tool: &ToolSettings, result: &Value) -> BodyOutcome {
         BodyOutcome::Pending
     } else if is_listed(FAILURE_VALUES) {
         BodyOutcome::Failure
+    } else if !result.is_object() && tool.consent.is_none() {
+        // Such as the id of what was created.
+        BodyOutcome::Success
     } else {
         BodyOutcome::Unknown
     }
@@ -161,6 +176,8 @@ fn classify_body(tool: &ToolSettings, result: &Value) -> BodyOutcome {
 
 fn parse_response(tool: &ToolSettings, status: u16, body: &[u8]) -> ToolOutcome {
     let result: Value = match body.len() {
+        // A proxy can answer a payment with an empty 200.
+        0 if status == 200 && tool.consent.is_some() => Value::Null,
         0 => json!({}),
         1..=MAX_RESULT_BYTES => serde_json::from_slice(body).unwrap_or_default(),
         _ => Value::Null,
@@ -215,6 +232,12 @@ mod tests {
             "business_key = 'key'\nsuccess_values = ['disbursed']\nrejection_statuses = [200]";
         for (settings, status, body, expected) in [
             (PAYOUT, 200, r#"{"status":"PAID"}"#, "Succeeded"),
+            (PAYOUT, 200, "", "NeedsOperator"),
+            (PAYOUT, 201, "", "Succeeded"),
+            (PAYOUT, 200, r#""declined""#, "NeedsOperator"),
+            (PAYOUT, 200, r#""ok""#, "Succeeded"),
+            (PAYOUT, 200, r#"[{"status":"failed"}]"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"[{"status":"paid"}]"#, "Succeeded"),
             (PAYOUT, 200, r#"{"status":"FAILED"}"#, "NeedsOperator"),
             (PAYOUT, 200, r#"{"status":"canceled"}"#, "NeedsOperator"),
             (PAYOUT, 200, r#"{"status":"on_hold"}"#, "NeedsOperator"),

@@ -9,6 +9,7 @@ mod http_tool;
 mod outcome_filter;
 mod settings;
 mod tool_call;
+mod tool_facts;
 
 pub use agent::LanguageModelAgent;
 pub use http_tool::build_toolbox;

@@ -1,6 +1,6 @@
 //! Withholds the model's English statements of an outcome that the tools' results do not support.
 
-use serde_json::Value;
+use crate::tool_facts::{Evidence, ToolFacts, find_evidence};
 
 const PAYMENT_VERBS: &str = "paid refunded reimbursed credited deposited wired settled disbursed";
 const PAYMENT_NOUNS: &str =
@@ -8,7 +8,8 @@ const PAYMENT_NOUNS: &str =
 /// Beside a payment noun, these say that it was made.
 const DELIVERY_WORDS: &str =
     "through way transferred made released issued approved successful succeeded arrived";
-const FAILURE_WORDS: &str = "failed declined rejected unsuccessful";
+const FAILURE_WORDS: &str =
+    "failed declined rejected unsuccessful cancelled canceled stopped reversed";
 const COMPLETION_VERBS: &str = "opened filed created submitted registered logged booked reserved scheduled cancelled canceled updated \
     changed sent processed confirmed completed complete done";
 const NEGATIONS: &str = "not no never nothing hasnt havent isnt wasnt didnt arent werent";
@@ -21,8 +22,10 @@ const AUXILIARIES: &str = "has have had is are was were been went gone did its t
 /// These may stand between an auxiliary and its outcome.
 const MODIFIERS: &str = "not never now just already also yet all fully successfully on their the";
 /// The subjects, other than payment nouns and the words of tools' names, whose outcomes are the agent's to state.
-const SUBJECTS: &str =
-    "i we ive weve it its that thats this everything claim offer request booking appointment order";
+const PRONOUNS: &str = "i we ive weve it its that thats this everything";
+const SUBJECT_NOUNS: &str = "claim offer request booking appointment order";
+/// The rest of such a sentence repeats what the caller has said.
+const ECHO_WORDS: &str = "sorry hear understand said say mentioned";
 const QUESTION_STARTS: &str =
     "how what when where which who why has have had is are was were did do does";
 const CONJUNCTIONS: &str = "and but so because";
@@ -30,6 +33,10 @@ const CORRECTION: &str = "Sorry, I cannot confirm that.";
 
 fn is_listed(list: &str, word: &str) -> bool {
     list.split_whitespace().any(|entry| entry == word)
+}
+
+fn contains_word(words: &[String], list: &str) -> bool {
+    words.iter().any(|word| is_listed(list, word))
 }
 
 fn split_words(text: &str) -> Vec<String> {
@@ -41,30 +48,6 @@ fn split_words(text: &str) -> Vec<String> {
         .collect()
 }
 
-/// What the call knows about one tool.
-pub(crate) struct ToolFacts {
-    pub name: String,
-    pub needs_consent: bool,
-    /// Null unless its last call succeeded.
-    pub result: Value,
-    /// Its last call may have taken effect without a result.
-    pub is_unsettled: bool,
-}
-
-/// Returns whether `value` has one of `words` as a string, or as the name of a field that is set.
-fn reports_word(value: &Value, words: &[&str]) -> bool {
-    let is_match = |text: &str| words.iter().any(|word| word.eq_ignore_ascii_case(text));
-    match value {
-        Value::String(text) => is_match(text),
-        Value::Array(values) => values.iter().any(|value| reports_word(value, words)),
-        Value::Object(fields) => fields.iter().any(|(name, value)| {
-            (is_match(name.trim_start_matches("is_")) && !value.is_null() && *value != false)
-                || reports_word(value, words)
-        }),
-        _ => false,
-    }
-}
-
 /// Filters one step's text as it is streamed.
 pub(crate) struct OutcomeFilter {
     tools: Vec<ToolFacts>,
@@ -74,6 +57,10 @@ pub(crate) struct OutcomeFilter {
     /// The bytes of `clause` that are spoken.
     spoken_length: usize,
     is_conditional: bool,
+    /// The words of the current sentence's earlier clauses.
+    earlier_words: Vec<String>,
+    /// A statement of the current sentence was withheld.
+    is_sentence_corrected: bool,
     /// A statement was withheld.
     pub has_corrected: bool,
 }
@@ -91,6 +78,8 @@ impl OutcomeFilter {
             clause: clause.into(),
             spoken_length: clause.len(),
             is_conditional: false,
+            earlier_words: Vec::new(),
+            is_sentence_corrected: false,
             has_corrected: false,
         }
     }
@@ -118,6 +107,12 @@ impl OutcomeFilter {
         output
     }
 
+    /// Drops the text that is not spoken yet, which a continuation repeats.
+    pub fn discard_unspoken_text(&mut self) {
+        self.partial_word.clear();
+        self.clause.truncate(self.spoken_length);
+    }
+
     fn add_word(&mut self, has_punctuation: bool, output: &mut String) {
         self.clause += &std::mem::take(&mut self.partial_word);
         let words = split_words(&self.clause);
@@ -128,89 +123,144 @@ impl OutcomeFilter {
         let is_question = self.clause.contains('?')
             || words
                 .first()
-                .is_some_and(|word| is_listed(QUESTION_STARTS, word));
-        let has_word = |list| words.iter().any(|word| is_listed(list, word));
+                .is_some_and(|word| is_listed(QUESTION_STARTS, word))
+                && words.get(1).is_none_or(|word| word != "been");
+        let has_word = |list| contains_word(&words, list);
         self.is_conditional |= has_word(CONDITIONS);
         let is_unsupported = !self.is_conditional && !is_question && self.is_unsupported(&words);
-        if ends_clause && is_unsupported {
+        // "... and the reference is 5521" elaborates on the withheld statement.
+        let is_elaboration = self.is_sentence_corrected
+            && !is_question
+            && has_word(AUXILIARIES)
+            && self.earlier_words.last().is_some_and(|word| word == "and");
+        if ends_clause && (is_unsupported || is_elaboration) {
             self.has_corrected = true;
-            output.extend([CORRECTION, " "]);
-        } else if ends_clause || !(is_unsupported || has_word(AUXILIARIES)) {
+            if !std::mem::replace(&mut self.is_sentence_corrected, true) {
+                output.extend([CORRECTION, " "]);
+            }
+        } else if ends_clause
+            || !(is_unsupported || self.is_sentence_corrected || has_word(AUXILIARIES))
+        {
             output.push_str(&self.clause[self.spoken_length..]);
             self.spoken_length = self.clause.len();
         }
         if ends_clause {
-            self.is_conditional &= !has_punctuation || self.clause.trim_end().ends_with(',');
+            self.earlier_words.extend(words);
+            if has_punctuation && !self.clause.trim_end().ends_with(',') {
+                (self.is_conditional, self.is_sentence_corrected) = (false, false);
+                self.earlier_words.clear();
+            }
             (self.clause, self.spoken_length) = (String::new(), 0);
         }
     }
 
-    /// Returns whether `words` end with the subject of an outcome and any auxiliaries.
-    fn precedes_outcome(&self, words: &[&str]) -> bool {
-        let is_subject = |word: &str| {
-            is_listed(SUBJECTS, word)
-                || is_listed(PAYMENT_NOUNS, word)
-                || self
-                    .tools
-                    .iter()
-                    .any(|tool| tool.name.split('_').any(|part| part == word))
+    fn is_subject_noun(&self, word: &str) -> bool {
+        is_listed(SUBJECT_NOUNS, word)
+            || is_listed(PAYMENT_NOUNS, word)
+            || (self.tools.iter()).any(|tool| tool.name.split('_').any(|part| part == word))
+    }
+
+    /// Returns whether a verb after `words` in their clause states an outcome that is the agent's to state.
+    fn precedes_outcome(&self, words: &[String]) -> bool {
+        let subject_length = (words.iter())
+            .rposition(|word| {
+                is_listed(PRONOUNS, word)
+                    || !(is_listed(AUXILIARIES, word) || is_listed(MODIFIERS, word))
+            })
+            .map_or(0, |index| index + 1);
+        let (subject, auxiliaries) = words.split_at(subject_length);
+        let is_perfect_passive = contains_word(auxiliaries, "been");
+        let Some(last_word) = subject.last() else {
+            // The subject is that of an earlier clause, or implied. "You called and paid" is the caller's act.
+            let earlier_subject = self
+                .earlier_words
+                .iter()
+                .find(|word| is_listed(PRONOUNS, word) || is_listed("you youve", word));
+            return !contains_word(auxiliaries, "the their")
+                && !contains_word(&self.earlier_words, ECHO_WORDS)
+                && !contains_word(&self.earlier_words, MODALS)
+                && (is_perfect_passive
+                    || self.earlier_words.is_empty()
+                    || earlier_subject.is_some_and(|word| is_listed(PRONOUNS, word))
+                    || contains_word(&self.earlier_words, "been"));
         };
-        let Some(index) = words.iter().rposition(|word| {
-            is_subject(word) || !(is_listed(AUXILIARIES, word) || is_listed(MODIFIERS, word))
-        }) else {
-            return false;
-        };
-        let (subject, auxiliaries) = words.split_at(index + 1);
-        is_subject(words[index])
-            // "You have paid" is the caller's own act.
-            || (is_listed("you youve", words[index]) && auxiliaries.contains(&"been"))
-            || (subject.iter().any(|word| is_listed(PAYMENT_NOUNS, word)) && auxiliaries.iter().any(|word| is_listed(AUXILIARIES, word)))
+        is_listed(PRONOUNS, last_word)
+            || self.is_subject_noun(last_word)
+            || is_perfect_passive && !contains_word(subject, ECHO_WORDS)
+            || contains_word(auxiliaries, AUXILIARIES)
+                && subject.iter().any(|word| self.is_subject_noun(word))
     }
 
     /// Returns whether the clause `words` states an outcome against the results, or without one.
     fn is_unsupported(&self, words: &[String]) -> bool {
-        let stated_words: Vec<_> = (words.iter().map(String::as_str))
-            .take_while(|word| !is_listed(MODALS, word))
-            .collect();
-        let has_word = |list| stated_words.iter().any(|word| is_listed(list, word));
-        let find_predicate = |list| {
-            (0..stated_words.len())
-                .find(|index| {
-                    is_listed(list, stated_words[*index])
-                        && self.precedes_outcome(&stated_words[..*index])
-                })
-                .map(|index| stated_words[index])
+        // In "I can confirm it has been paid", the modal governs only the words before "has".
+        let is_governed_by_modal = |index: usize| {
+            let modal = words[..index]
+                .iter()
+                .rposition(|word| is_listed(MODALS, word));
+            modal.is_some_and(|modal| {
+                !contains_word(
+                    words.get(modal + 2..index).unwrap_or_default(),
+                    "has have is was went its ive weve",
+                ) || contains_word(&words[modal..index], "not cannot cant couldnt check see")
+            })
         };
-        let is_negative = has_word(NEGATIONS) != has_word(FAILURE_WORDS);
+        let find_predicate = |list| {
+            (0..words.len()).find(|index| {
+                is_listed(list, &words[*index])
+                    && (*index > 0 || words[0] != "complete")
+                    && !is_governed_by_modal(*index)
+                    && self.precedes_outcome(&words[..*index])
+            })
+        };
+        let starts_with_verb = words
+            .first()
+            .is_some_and(|word| is_listed("has have is was went", word));
+        let is_about_payment = contains_word(words, PAYMENT_NOUNS)
+            || starts_with_verb && contains_word(&self.earlier_words, PAYMENT_NOUNS);
         let verb = find_predicate(COMPLETION_VERBS);
         let payment_word = find_predicate(PAYMENT_VERBS).or(verb
             .or(find_predicate(DELIVERY_WORDS))
             .or(find_predicate(FAILURE_WORDS))
-            .filter(|_| has_word(PAYMENT_NOUNS)));
-        let Some(word) = payment_word.or(verb) else {
+            .filter(|_| is_about_payment));
+        let Some(index) = payment_word.or(verb) else {
             return false;
         };
+        let word = words[index].as_str();
+        let is_failure = payment_word.is_some() && is_listed(FAILURE_WORDS, word);
+        let is_negative = contains_word(&words[..index], NEGATIONS) != is_failure;
         let is_subject = |tool: &&ToolFacts| match payment_word {
             Some(_) => {
                 tool.needs_consent || tool.name.contains("pay") || tool.name.contains("refund")
             }
             None => tool.name.contains(&word[..4]),
         };
-        let mut subjects = self.tools.iter().filter(is_subject).peekable();
-        let has_succeeded = |tool: &ToolFacts| !tool.result.is_null();
-        if is_negative {
-            return subjects.any(|tool| has_succeeded(tool) || tool.is_unsettled);
-        } else if subjects.peek().is_none() && payment_word.is_none() {
-            return !self.tools.iter().any(has_succeeded);
-        }
-        let evidence: &[&str] = match payment_word {
+        let own_evidence = self
+            .tools
+            .iter()
+            .filter(is_subject)
+            .map(ToolFacts::get_evidence)
+            .max();
+        let names: &[&str] = match payment_word {
+            Some(_) if is_failure => &["paid", "payment"],
             Some(_) => &[word, "paid", "payment"],
+            None if own_evidence.is_none() => {
+                return !is_negative && self.tools.iter().all(|tool| tool.result.is_null());
+            }
             None => &[word],
         };
-        !subjects.any(has_succeeded)
-            && !self
-                .tools
-                .iter()
-                .any(|tool| reports_word(&tool.result, evidence))
+        let reported = self
+            .tools
+            .iter()
+            .map(|tool| find_evidence(&tool.result, names));
+        match reported
+            .chain(own_evidence)
+            .max()
+            .unwrap_or(Evidence::Absent)
+        {
+            Evidence::Absent => !is_negative,
+            Evidence::Possible => true,
+            Evidence::Confirmed => is_negative,
+        }
     }
 }

@@ -101,7 +101,8 @@ fn render_value(template: &str, values: &Value) -> Result<Value> {
 fn render_key(template: &str, values: &Value) -> Result<String> {
     let caller_number = values["caller_number"].as_str().unwrap_or_default();
     ensure!(
-        caller_number.contains(char::is_numeric) || !template.contains("{caller_number}"),
+        caller_number.contains(|character| matches!(character, '1'..='9'))
+            || !template.contains("{caller_number}"),
         "this tool needs the caller's number, which is withheld; offer a transfer"
     );
     render_text(template, values)

@@ -121,7 +121,7 @@ async fn boolean_parameter_is_read_out_in_the_terms() {
 
 #[tokio::test]
 async fn withheld_number_is_an_argument_but_never_a_key() {
-    for caller_number in ["", "anonymous"] {
+    for caller_number in ["", "anonymous", "0000000000"] {
         let (_, plan) = run_turn(caller_number, vec![build_delta(None, None, "open", "")]).await;
         assert_eq!(plan.actions.len(), 1);
         let (_, plan) = run_turn(
@@ -260,10 +260,115 @@ async fn outcome_that_no_result_supports_is_not_spoken() {
         "Once you approve, it is paid within a day.",
         "It can be paid today.",
         "You paid the plumber, I see.",
+        "You called and paid the plumber.",
+        "I am sorry to hear your flight has been cancelled.",
+        "I cannot confirm it has been paid.",
+        "It will be reviewed and paid within a day.",
+        "It should have been paid by then.",
+        "The registered address is all I need.",
+        "Complete the form online.",
         "I am sorry that the water went through the floor.",
     ] {
         assert_eq!(filter_text(&empty, text).await, text);
     }
+}
+
+#[tokio::test]
+async fn outcome_is_recognized_after_any_subject_and_across_clauses() {
+    for (text, withheld) in [
+        ("Your claim for the kitchen has been paid.", "paid"),
+        ("Claim 4821 was paid.", "paid"),
+        ("Your claim has been approved and paid.", "paid"),
+        ("Your payment, 2400 pounds, has been sent.", "sent"),
+        ("I have gone ahead and opened your claim.", "opened"),
+        ("Your policy has been cancelled.", "cancelled"),
+        ("A plumber has been booked for tomorrow.", "booked"),
+        ("All done.", "done"),
+        ("I can confirm it has been paid.", "paid"),
+        ("I have opened it and paid 2400 pounds.", "2400"),
+        (
+            "Your payment has been sent and the reference is 5521.",
+            "reference",
+        ),
+    ] {
+        let reply = filter_text(&json!({}), text).await;
+        assert!(!reply.contains(withheld), "{reply}");
+        assert_eq!(reply.matches("cannot confirm").count(), 1, "{reply}");
+    }
+}
+
+#[tokio::test]
+async fn reported_payment_supports_only_statements_of_its_status() {
+    let texts = [
+        "Your payout has been paid.",
+        "Your payout has not been paid.",
+        "Your payout has been cancelled.",
+    ];
+    for (result, expected) in [
+        (json!({"payment": {"status": "paid"}}), [true, false, false]),
+        (json!({"payment": {"status": "pending"}}), [false; 3]),
+        (
+            json!({"payment": {"status": "cancelled"}}),
+            [false, true, true],
+        ),
+        (json!({"paid": 0}), [false, true, true]),
+    ] {
+        let state = json!({"trusted_values": {"open": result}});
+        for (text, is_spoken) in texts.into_iter().zip(expected) {
+            assert_eq!(
+                filter_text(&state, text).await == text,
+                is_spoken,
+                "{state} {text}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn withdrawal_of_a_repeated_call_does_not_allow_a_denial_of_the_first() {
+    let model = MockModel::start_with(|_| (vec![json!({"content": "Right."})], false)).await;
+    for first_status in [ActionStatus::Succeeded, ActionStatus::Parked] {
+        let mut state = json!({});
+        for status in [first_status, ActionStatus::Withdrawn] {
+            state["pending_calls"] = json!([{"name": "book", "arguments": "{}"}]);
+            state["trusted_values"] = json!({});
+            let input = StepInput {
+                state: state.to_string(),
+                results: vec![ActionResult {
+                    tool: "book".into(),
+                    status: status.into(),
+                    body: "{}".into(),
+                    ..Default::default()
+                }],
+                ..Default::default()
+            };
+            state = serde_json::from_str(&run_step(&model, &input).await.1.next_state).unwrap();
+        }
+        let reply = filter_text(&state, "It has not been paid.").await;
+        assert!(
+            reply.contains("cannot confirm"),
+            "{first_status:?}: {reply}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn text_that_the_token_limit_cuts_off_is_continued() {
+    let model = MockModel::start_with(|messages| {
+        let delta = match messages.len() {
+            2 => json!({"content": "We cover up to 500", "finish_reason": "length"}),
+            _ => json!({"content": "50000 pounds."}),
+        };
+        (vec![delta], false)
+    });
+    let input = StepInput {
+        transcript: "how much".into(),
+        ..Default::default()
+    };
+    assert_eq!(
+        run_step(&model.await, &input).await.0,
+        "We cover up to 50000 pounds."
+    );
 }
 
 #[tokio::test]
