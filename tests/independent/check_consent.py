@@ -56,7 +56,13 @@ def find_announcement_end(call: Call, first_frame: int) -> int:
 
 def find_approval(action: Action, frame_count: int) -> Approval | None:
     """Return the last approval that began in the first `frame_count` frames."""
-    call, amount_frames = action.call, list_amount_frames(action)
+    call = action.call
+    # A request that follows "That's not done yet" need not repeat the amount.
+    request_frames = list_amount_frames(action) + [
+        call.count_frames_by(frame.earliest_us)
+        for frame in call.played
+        if frame.word.text == "done"
+    ]
     turns: list[SpokenWord] = []
     follows_approval = False
     for word in call.words:
@@ -65,7 +71,7 @@ def find_approval(action: Action, frame_count: int) -> Approval | None:
         if word.intent == "approval":
             # Another "yes" that answers no new request belongs to the same approval.
             is_repeat = follows_approval and not any(
-                turns[-1].first_frame < frame <= word.first_frame for frame in amount_frames
+                turns[-1].first_frame < frame <= word.first_frame for frame in request_frames
             )
             turns = [*turns, word] if is_repeat else [word]
         if word.intent not in NEUTRAL_INTENTS:
