@@ -19,6 +19,8 @@ first, because a copy of that disk could otherwise resume with the witness while
 
 After a reboot no fix is possible without the second option's cost: the two replicas are in the same state as after a rollback that
 has erased a quorum with the third. A reboot also usually outlasts the clients' timeout.
+The second option needs no new message: the survivors could add an invented incarnation of the absent slot to their sets. It would drop the calls of
+`calls_continue_when_a_paused_replica_returns_after_another_has_failed`, a likelier pair of faults, unless the archive arbitrated that return.
 
 ## Results
 `survivor-crash` at 1,000 calls dropped none, in one run. 6,000 seeds of random faults with such restarts lost nothing. The model of the log has no

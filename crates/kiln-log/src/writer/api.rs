@@ -147,8 +147,8 @@ pub enum WriterEvent {
         /// The durable prefix.
         length: LogLength,
     },
-    /// Another writer has a higher term. This is final; entries that were not reported as durable
-    /// may or may not be in the log.
+    /// Another writer has a higher term, or every replica restarted before the open was durable.
+    /// This is final; entries that were not reported as durable may or may not be in the log.
     Fenced {
         /// The call.
         handle: CallHandle,

@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 use super::health::Health;
 use super::{CallKey, OpenError, WriterStatistics};
 use crate::REPLICA_COUNT;
-use crate::incarnation::{IncarnationSet, InitialReplica};
+use crate::incarnation::{IncarnationSet, InitialReplica, Origin};
 use crate::run::OutgoingRun;
 use crate::wire::{AppendReply, BatchHeader, Body, ReplicaStatus, WriterHello, encode_control};
 
@@ -449,6 +449,15 @@ impl Group {
             self.next_open_at = self.next_open_at.max(now - STRAINED_BURST)
                 + STRAINED_TURNOVER / self.call_count as u32;
         }
+    }
+
+    /// Whether every slot has an incarnation other than that of `origin`. None of them creates the call.
+    pub fn has_replaced_all(&self, origin: &Origin) -> bool {
+        let current = self
+            .list_initial_replicas()
+            .map(|replica| replica.incarnation);
+        (current.into_iter().zip(origin.list_incarnations()))
+            .all(|(current, initial)| current != 0 && current != initial)
     }
 
     pub fn list_initial_replicas(&self) -> [InitialReplica; REPLICA_COUNT] {

@@ -105,7 +105,7 @@ impl Writer {
     pub(super) fn handle_tick(&mut self, now: Timestamp) {
         let mut retransmissions: Vec<[BatchBuilder; REPLICA_COUNT]> = Vec::new();
         retransmissions.resize_with(self.groups.len(), Default::default);
-        let mut takeovers = Vec::new();
+        let (mut takeovers, mut lost_opens) = (Vec::new(), Vec::new());
         for (_, call) in &mut self.calls {
             let group_index = usize::from(call.group_index);
             let group = &mut self.groups[group_index];
@@ -121,6 +121,13 @@ impl Writer {
                     tail.encode_keepalive(call.key, &mut group.batch, now);
                 }
             }
+            let origin = call
+                .tail
+                .as_ref()
+                .and_then(|tail| tail.get_pending_origin());
+            if origin.is_some_and(|origin| group.has_replaced_all(origin)) {
+                lost_opens.push(call.key);
+            }
             if call.takeover.is_some() {
                 takeovers.push(call.key);
             }
@@ -133,6 +140,10 @@ impl Writer {
                 self.outbox
                     .send_batch(batch, &mut group.links[slot..=slot], true, now);
             }
+        }
+        // Nothing of these calls was confirmed. If a replica has one after all, it becomes an orphan.
+        for key in lost_opens {
+            self.handle_fenced(key, now);
         }
         for key in takeovers {
             self.handle_takeover_tick(key, now);

@@ -8,6 +8,7 @@ use kiln_protocol::{CallId, Timestamp};
 
 use super::CallKey;
 use super::group::{BatchBuilder, Group};
+use crate::incarnation::Origin;
 use crate::run::{Payload, Run, TermStart};
 use crate::{FRAME_SIZE, LogLength, REPLICA_COUNT};
 
@@ -79,6 +80,12 @@ impl Tail {
     #[inline]
     pub fn committed_count(&self) -> Option<u32> {
         self.term_start.is_none().then_some(self.base_count)
+    }
+
+    /// Returns the origin of a new call until its open is durable.
+    pub fn get_pending_origin(&self) -> Option<&Origin> {
+        let start = self.term_start.as_ref()?;
+        (self.term == super::FIRST_TERM).then_some(&start.origin)
     }
 
     pub fn has_unannounced_commit(&self) -> bool {

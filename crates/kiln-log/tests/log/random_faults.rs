@@ -89,9 +89,7 @@ impl Scenario {
             OwnerState::TakingOver => {}
             OwnerState::Fenced | OwnerState::Failed(_) => cluster.release_call(owner),
             OwnerState::Owning { .. } if ownership.is_closed => {
-                // An open that no initial replica synced can never become durable.
-                let is_unconfirmed_open = ownership.claim.is_none() && ownership.durable_count == 0;
-                if cluster.count_pending_entries(owner) == 0 || is_unconfirmed_open {
+                if cluster.count_pending_entries(owner) == 0 {
                     cluster.release_call(owner);
                 }
             }

@@ -226,3 +226,20 @@ fn known_issue_entries_lost_from_the_ends_of_two_journals_are_reported_after_a_r
     let report_count = count_reports_of_lost_journal_ends(Cluster::kill_node);
     assert!(report_count > 0, "the loss is not reported");
 }
+
+#[test]
+fn opens_that_every_replica_has_lost_are_given_up() {
+    let mut cluster = Cluster::start(13);
+    (0..3).for_each(|slot| cluster.kill_node(slot, false));
+    let owners = [(); 3].map(|()| cluster.open_call(WRITERS[0]));
+    cluster.stream_entries(&owners, 100);
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    cluster.run_for(2000);
+    for _ in 0..100 {
+        cluster.run_for(20);
+        assert!(cluster.writers[&WRITERS[0]].can_open(cluster.now));
+    }
+    for owner in owners {
+        assert_eq!(cluster.owners[&owner].state, OwnerState::Fenced);
+    }
+}

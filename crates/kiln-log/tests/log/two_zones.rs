@@ -165,6 +165,18 @@ fn crashed_process_does_not_resume_with_an_old_damaged_or_empty_disk() {
 }
 
 #[test]
+fn calls_continue_when_a_paused_replica_returns_after_another_has_failed() {
+    let mut cluster = Cluster::start(1);
+    let (owner, _) = cluster.start_call(100);
+    cluster.is_paused[2] = true;
+    cluster.stream_entries(&[owner], 20_000);
+    cluster.kill_node(1, false);
+    cluster.is_paused[2] = false;
+    cluster.stream_entries(&[owner], 100);
+    cluster.finish_call(owner);
+}
+
+#[test]
 #[should_panic(expected = "the call has no quorum")]
 fn known_issue_calls_continue_after_a_survivors_machine_crashes() {
     let (mut cluster, owners) = start_without_third_zone(1);
