@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use kiln_client::{CallCredentials, Invitation};
 use kiln_net::NodeHandle;
+use kiln_protocol::Timestamp;
 use kiln_protocol::node::{Member, Role};
 use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,8 @@ pub enum Command {
     SaveState(Bytes),
     /// A re-INVITE has its final response, of any status.
     CompleteReinvite,
+    /// The reply is whether RTP or RTCP has arrived since that time.
+    CheckMedia(Timestamp, oneshot::Sender<bool>),
     /// The outcome of a `ProbeRequested`.
     RecordProbe {
         is_answered: bool,
@@ -322,6 +325,13 @@ impl Leg {
 
     pub async fn save_state(&self, state: &CarrierState) {
         self.send_command(Command::SaveState(state.encode())).await;
+    }
+
+    /// Returns whether the call is still on the event loop, and has had a packet since `time`.
+    pub async fn has_media_since(&self, time: Timestamp) -> bool {
+        let (sender, has_media) = oneshot::channel();
+        self.send_command(Command::CheckMedia(time, sender)).await;
+        has_media.await.unwrap_or(false)
     }
 
     /// Returns the local RTP port, or `None` if no port is free or the call has ended.

@@ -19,6 +19,9 @@ impl Call {
                     session.handle_info_key(now, key, &mut self.timeline)
                 }
             }
+            Command::CheckMedia(time, reply) => _ = reply.send(
+                matches!(&self.media, Media::Rtp(session, _) if session.last_received_at >= time),
+            ),
             Command::StartTransfer => self.start_transfer(now, context),
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),

@@ -6,7 +6,6 @@ use kiln_protocol::record::CloseReason;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::apology::{Apology, Step};
-use super::source::IDLE_TIMEOUT;
 use super::{Call, Context, Phase};
 use crate::leg::LegOutcome;
 use crate::media::Media;
@@ -15,6 +14,8 @@ use crate::media::Media;
 const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
 /// The same while the carrier still sends audio: the 32 s of a SIP transaction.
 const MAX_FRAMES_AFTER_HANG_UP: usize = 1600;
+/// The carrier has stopped sending once no packet arrives for this long.
+const HANG_UP_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// For this long after it was cut off, a gateway may not know that its SIP calls were adopted.
 const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
 /// With no packet for this long, the call is released without a request to the carrier.
@@ -96,7 +97,7 @@ impl Call {
         }
         let is_on_hold = matches!(&self.media, Media::Rtp(session, _) if session.is_on_hold());
         let is_receiving = matches!(&self.media, Media::Rtp(session, _)
-            if now - session.last_received_at < IDLE_TIMEOUT);
+            if now - session.last_received_at < HANG_UP_IDLE_TIMEOUT);
         let frame_count = if is_deferred {
             1
         } else {

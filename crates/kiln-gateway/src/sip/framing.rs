@@ -3,9 +3,11 @@
 //! rsipstack's own codec overflows on a very large `Content-Length`.
 
 use anyhow::{Context, ensure};
-use rsipstack::sip::SipMessage;
 use rsipstack::sip::prelude::*;
+use rsipstack::sip::{Header, SipMessage};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+
+use super::build_header;
 
 pub(super) const MAX_MESSAGE_BYTES: u64 = 32 * 1024;
 
@@ -59,7 +61,26 @@ fn parse_head(head: &[u8]) -> anyhow::Result<SipMessage> {
         text.push_str(chunk.valid());
         text.extend(chunk.invalid().iter().copied().map(char::from));
     }
-    Ok(SipMessage::try_from(text.as_bytes())?)
+    let mut message = SipMessage::try_from(text.as_bytes())?;
+    for header in message.headers_mut().iter_mut() {
+        if matches!(header, Header::From(_) | Header::To(_) | Header::Via(_))
+            && let Some(value) = remove_parameter_spaces(header.value())
+        {
+            *header = build_header(header.name(), value);
+        }
+    }
+    Ok(message)
+}
+
+/// RFC 3261 allows white space around a parameter's `;` and `=`, which rsipstack does not parse.
+/// Returns `None` if `value` has none.
+fn remove_parameter_spaces(value: &str) -> Option<String> {
+    let (head, parameters) = value.split_at(value.rfind('>').unwrap_or(0));
+    let parts = parameters
+        .split(';')
+        .map(|part| Vec::from_iter(part.split('=').map(str::trim)).join("="));
+    let trimmed = Vec::from_iter(parts).join(";");
+    (trimmed != parameters).then(|| format!("{head}{trimmed}"))
 }
 
 fn get_body(message: &mut SipMessage) -> &mut Vec<u8> {

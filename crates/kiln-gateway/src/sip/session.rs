@@ -36,6 +36,9 @@ use crate::rtp::{ConfirmedSource, UNORDERED_KEY};
 
 /// How long RTP is still accepted after a BYE, which may have overtaken it.
 const LAST_PACKET_DELAY: std::time::Duration = std::time::Duration::from_millis(150);
+/// How long after a rejected BYE the carrier's packets show whether the call has moved.
+const MEDIA_CHECK_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
+const MEDIA_CHECK_COUNT: u32 = 5;
 
 /// What a replacement gateway needs to continue the dialog.
 #[derive(Clone, Deserialize, Serialize)]
@@ -115,17 +118,19 @@ enum Phase {
     Rescuing(Transfer),
     /// A BYE was sent or received, and the call is leaving the event loop.
     Terminating,
+    /// The BYE of a call that Kiln has given up has no response yet.
+    Aborting,
     Ended,
 }
 
 impl Phase {
     /// Returns whether a BYE was sent or received.
     fn is_terminated(self) -> bool {
-        matches!(self, Self::Terminating | Self::Ended)
+        matches!(self, Self::Terminating | Self::Aborting | Self::Ended)
     }
 
     fn has_leg(self) -> bool {
-        !matches!(self, Self::Rescuing(_) | Self::Ended)
+        !matches!(self, Self::Rescuing(_) | Self::Aborting | Self::Ended)
     }
 
     fn get_transfer(self) -> Option<Transfer> {
@@ -192,6 +197,10 @@ impl Session {
     async fn handle_input(&mut self, input: Input) {
         match input {
             Input::Request(transaction) => self.handle_request(transaction).await,
+            Input::Response(Method::Bye, response) => {
+                self.handle_bye_response(response.as_deref()).await
+            }
+            _ if self.phase == Phase::Aborting => {}
             Input::Ack {
                 request: Some(ack),
                 carries_answer,
@@ -308,8 +317,29 @@ impl Session {
     /// Ends the session of a call that has left the event loop.
     fn send_bye(&mut self, is_platform_failure: bool) {
         if !std::mem::replace(&mut self.phase, Phase::Ended).is_terminated() {
-            let headers = is_platform_failure.then(|| build_header("Reason", "SIP;cause=503"));
+            if is_platform_failure {
+                self.phase = Phase::Aborting;
+            }
+            let headers = is_platform_failure.then(build_failure_reason);
             self.send_request(Method::Bye, headers.into_iter().collect(), Vec::new());
+        }
+    }
+
+    /// A 500 means that another gateway has raised the CSeq. If the audio still comes here, its
+    /// re-INVITE has failed, and the caller would stay on a silent line.
+    async fn handle_bye_response(&mut self, response: Option<&Response>) {
+        self.phase = Phase::Ended;
+        if response.is_none_or(|response| response.status_code.code() != 500) {
+            return;
+        }
+        self.server.record_moved_dialog(&self.state.dialog.key);
+        let check_start = kiln_net::read_clock() + MEDIA_CHECK_DELAY;
+        for _ in 0..MEDIA_CHECK_COUNT {
+            tokio::time::sleep(MEDIA_CHECK_DELAY).await;
+            if self.leg.has_media_since(check_start).await {
+                self.state.dialog.start_owner(u16::MAX);
+                return self.send_request(Method::Bye, vec![build_failure_reason()], Vec::new());
+            }
         }
     }
 
@@ -337,6 +367,10 @@ impl Session {
                 .await;
         });
     }
+}
+
+fn build_failure_reason() -> Header {
+    build_header("Reason", "SIP;cause=503")
 }
 
 fn is_success(response: &Response) -> bool {

@@ -1,8 +1,10 @@
 //! Carriers that use the less common parts of SIP, and peers that exceed its limits.
 
 use std::io::{BufReader, Read};
+use std::sync::mpsc::RecvTimeoutError;
 
 use kiln_gateway::{Listeners, Settings, SipCredentials};
+use kiln_protocol::FRAME_DURATION;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::ingest::SourceState;
 use kiln_protocol::ingest::controller_control::Kind;
@@ -433,4 +435,48 @@ fn failed_transfer_after_a_platform_failure_is_reported_and_a_close_gets_the_apo
     state.set_close_reason(CloseReason::PlatformFailure);
     (cluster.lock_controller()).send_control(Kind::SourceState(state));
     receive_apology(&gateway, &carrier, &answer);
+}
+
+#[test]
+fn white_space_around_parameters_is_accepted() {
+    let mut cluster = Cluster::start();
+    let mut carrier = Carrier::new(cluster.start_gateway().sip_address);
+    carrier.rewrite_message = |message| {
+        (message
+            .replace(";tag=", " ; tag = ")
+            .replace(";branch=", " ; branch = "))
+        .into_bytes()
+    };
+    for response in [
+        carrier.send_invite("sendrecv"),
+        carrier.send_request("BYE", "", ""),
+    ] {
+        assert!(response.starts_with("SIP/2.0 200"), "{response}");
+    }
+}
+
+#[test]
+fn rejected_bye_after_the_apology_is_repeated_if_the_audio_has_not_moved() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, answer) = start_call(&cluster, &gateway);
+    cluster.lock_controller().is_log_stalled = true;
+    let (socket, address) = (
+        carrier.media_socket.try_clone().unwrap(),
+        parse_media_address(&answer),
+    );
+    let (_stop_sender, stop_receiver) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        for sequence in 1.. {
+            socket
+                .send_to(&build_rtp_packet(sequence, 0xFF), address)
+                .unwrap();
+            if stop_receiver.recv_timeout(FRAME_DURATION) != Err(RecvTimeoutError::Timeout) {
+                return;
+            }
+        }
+    });
+    // Another gateway's re-INVITE has raised the dialog's CSeq.
+    carrier.answer_request("BYE", "500 Server Internal Error", "");
+    assert!(parse_sequence(&carrier.answer_request("BYE", "200 OK", "")) > 1 << 30);
 }
