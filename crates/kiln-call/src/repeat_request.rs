@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use kiln_protocol::Epoch;
-use kiln_protocol::dialogue::{HeardReply, StepInput};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{ConsentMark, Record, StepCommitted};
 
@@ -14,13 +13,6 @@ use crate::{PromptKind, Prompts};
 const MIN_OUTAGE_FRAMES: u32 = to_frame_count(600);
 /// A request has said that words are missing within this time.
 const NOTICE_FRAMES: u32 = to_frame_count(2_000);
-
-fn is_first_sentence_unheard(reply: &HeardReply) -> bool {
-    let mut heard_words = (reply.text.split_whitespace()).take(reply.heard_word_count as usize);
-    !reply.is_fixed_prompt()
-        && heard_words.clone().count() < reply.text.split_whitespace().count()
-        && !heard_words.any(|word| word.ends_with(['.', '?', '!']))
-}
 
 /// Each request is identified by the log's frame count at its start.
 #[derive(Debug, Default)]
@@ -44,19 +36,8 @@ pub(crate) struct RepeatRequests {
 impl RepeatRequests {
     /// Returns whether no request has followed the last late words.
     pub fn is_due(&self) -> bool {
-        self.is_due_after(self.gap_reply.map(|(frame_count, _)| frame_count))
-    }
-
-    /// The same for a turn with `input`, which may have interrupted the reply to a gap.
-    pub fn is_due_in_turn(&self, input: &StepInput) -> bool {
-        match input.heard.iter().any(is_first_sentence_unheard) {
-            true => self.is_due_after(None),
-            false => self.is_due(),
-        }
-    }
-
-    fn is_due_after(&self, gap_reply: Option<u32>) -> bool {
         let prompt = self.prompt.map(|(frame_count, _)| frame_count);
+        let gap_reply = self.gap_reply.map(|(frame_count, _)| frame_count);
         self.late_position > self.completed.max(prompt).max(gap_reply)
             && (self.late_position).is_some_and(|position| !self.consent_frames.contains(&position))
     }

@@ -120,7 +120,7 @@ impl Call {
 
     /// Adds a long gap to a turn's `input` while the caller has yet to be asked for late words.
     pub(super) fn report_late_words(&self, input: &mut StepInput) {
-        if self.repeat_requests.is_due_in_turn(input) {
+        if self.repeat_requests.is_due() {
             (input.has_gap, input.is_gap_short) = (true, None);
         }
     }

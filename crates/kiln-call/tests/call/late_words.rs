@@ -161,23 +161,17 @@ fn late_answer_to_an_offer_repeats_it_without_the_reprompt_delay() {
 }
 
 #[test]
-fn request_that_played_into_an_outage_is_repeated() {
-    let mut session = start_with_late_word();
+fn request_that_played_into_an_outage_does_not_count() {
+    let mut session = Session::start_with_open_claim();
+    let position = session.host.call.get_frame_count();
+    (session.host).append_media_record(Kind::LegStarted(Default::default()));
     session.wait_for_agent();
     session.send_frames(ScriptFrame::Silence, CallerFrame::SUPPRESSED, 4_000);
     session.send_frame(ScriptFrame::Silence, CallerFrame::REVEALS_LOSS, 0);
     let start = session.get_time();
+    append_late_word(&mut session, position, 0..18);
     session.send_silence(4_400);
     assert_contains(&session.get_heard_text(start), "again?");
-}
-
-#[test]
-fn reply_to_late_words_that_is_interrupted_in_its_first_sentence_is_repeated() {
-    let mut session = start_with_late_word();
-    session.say_sentence("the floor is ruined");
-    session.wait_for_words("Sorry, the line");
-    assert_contains(&session.take_turn("the sofa is wet"), "line broke up");
-    assert_contains(&session.take_turn("the sofa is wet"), "anything else?");
 }
 
 #[test]

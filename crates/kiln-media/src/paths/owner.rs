@@ -62,6 +62,8 @@ pub(super) struct Ownership {
     unheard_since: Option<Timestamp>,
     next_invitation_at: Option<Timestamp>,
     invitation_count: u32,
+    /// Those of them that preceded the owner's failure, which must not delay its replacement.
+    planned_invitation_count: u32,
     /// The owner was asked to close its stream, or that timed out. The carrier may not see its end.
     pub may_keep_ended_stream: bool,
     /// The `record_count` of the `OwnerSuspected` that the due invitation waits for.
@@ -82,6 +84,7 @@ impl Ownership {
             unheard_since: None,
             next_invitation_at: None,
             invitation_count: 0,
+            planned_invitation_count: 0,
             may_keep_ended_stream: false,
             suspicion_record_count: None,
             redirect_requested_at: None,
@@ -207,6 +210,7 @@ impl Ownership {
         match condition {
             Condition::Serving if is_playing => {
                 (self.next_invitation_at, self.invitation_count) = (None, 0);
+                self.planned_invitation_count = 0;
                 self.may_keep_ended_stream = false;
                 self.suspicion_record_count = None;
                 return Timestamp::MAX;
@@ -221,6 +225,12 @@ impl Ownership {
                 may_interrupt: true,
             }
             | Condition::Failed => {}
+        }
+        if condition == Condition::Failed && self.planned_invitation_count == self.invitation_count
+        {
+            // A carrier's own redirect gets the time of the first two intervals.
+            let latest = now + 3 * INVITATION_INTERVAL;
+            self.next_invitation_at = self.next_invitation_at.map(|time| time.min(latest));
         }
         *self.next_invitation_at.get_or_insert(now + RESUME_WAIT)
     }
@@ -291,9 +301,18 @@ impl Ownership {
                 .filter(|_| self.invitation_count == 0),
             has_owner_failed: condition == Condition::Failed,
         });
+        let attempt_count = match condition {
+            Condition::Failed => {
+                self.invitation_count - self.planned_invitation_count.saturating_sub(1)
+            }
+            _ => {
+                self.planned_invitation_count = self.invitation_count + 1;
+                self.invitation_count
+            }
+        };
         let interval = match is_last_check {
             true => DUPLICATE_CHECK_TIME,
-            false => INVITATION_INTERVAL * (1 << self.invitation_count.min(3)),
+            false => INVITATION_INTERVAL * (1 << attempt_count.min(3)),
         };
         self.invitation_count += 1;
         self.suspicion_record_count = None;

@@ -215,3 +215,24 @@ fn audio_after_a_rejected_bye_is_logged() {
     failures.retain(|failure| failure.check != "no_progress");
     assert_eq!(failures, []);
 }
+
+#[test]
+fn rejected_handovers_of_a_drain_do_not_delay_the_failover() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.reinvite_rejection_probability = 1.0;
+    scenario.faults = vec![
+        build_fault(Action::Drain, &[0], 4, 20),
+        build_fault(Action::Kill, &[0], 20, 5),
+    ];
+    let outcome = run_scenario(&scenario);
+    // The log of a call without a gateway gets no more frames.
+    let attempt_counts = outcome.records.values().map(|records| {
+        let is_late_attempt = |record: &&kiln_protocol::record::Record| {
+            matches!(record.kind, Some(Kind::OwnerChanged(_)))
+                && record.frame_count == records.last().unwrap().frame_count
+        };
+        records.iter().filter(is_late_attempt).count()
+    });
+    let fewest = attempt_counts.filter(|count| *count > 0).min();
+    assert!(fewest >= Some(5), "{fewest:?}");
+}
