@@ -94,7 +94,11 @@ impl Negotiation {
     /// Applies the carrier's offer or answer. An error changes nothing. A session that uses SRTP
     /// cannot return to plain RTP.
     pub fn apply_remote_description(&mut self, body: &[u8]) -> Result<(), SdpError> {
-        let session = sdp_types::Session::parse(body).map_err(|_| SdpError::Malformed)?;
+        let lines = body
+            .split(|byte| *byte == b'\n')
+            .map(<[u8]>::trim_ascii_end);
+        let body = Vec::from_iter(lines).join(&b"\r\n"[..]);
+        let session = sdp_types::Session::parse(&body).map_err(|_| SdpError::Malformed)?;
         let (audio_index, stream) = (session.medias.iter().enumerate())
             .filter_map(|(index, media)| Some((index, parse_stream(&session, media)?)))
             .filter(|(_, stream)| {

@@ -1181,3 +1181,18 @@ fn known_issue_talkspurt_that_was_lost_before_a_relay_is_a_gap_without_reports()
         "the lost talkspurt was logged as silence"
     );
 }
+
+#[test]
+#[should_panic(expected = "the adopter logged the stall as silence")]
+fn known_issue_stall_in_speech_is_a_loss_for_over_15_s_after_a_move() {
+    let mut line = Line::new();
+    line.receiver = RtpReceiver::new(true);
+    line.receiver.assume_continuous_source();
+    line.receiver.assume_interrupted_speech();
+    line.receiver.configure(line.now, [None, None], true);
+    line.advance_ms(20_000);
+    assert!(
+        !line.take_summary().contains('.'),
+        "the adopter logged the stall as silence"
+    );
+}

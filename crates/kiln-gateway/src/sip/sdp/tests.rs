@@ -112,3 +112,25 @@ fn description_is_found_in_a_multipart_body() {
         None
     );
 }
+
+#[test]
+fn white_space_at_the_end_of_a_line_changes_nothing() {
+    let offer = String::from_utf8(build_offer(
+        "192.0.2.9",
+        "m=audio 4000 RTP/AVP 0\na=rtcp-mux\na=sendonly",
+    ))
+    .unwrap();
+    let [clean, spaced] = [
+        offer.clone(),
+        offer.replace("\r\n", " \r\n").replace("s=-", "s="),
+    ]
+    .map(|offer| {
+        let mut negotiation = create_negotiation();
+        negotiation
+            .apply_remote_description(offer.as_bytes())
+            .unwrap();
+        negotiation.remote.unwrap()
+    });
+    assert!(clean.is_on_hold);
+    assert_eq!(clean, spaced);
+}
