@@ -2,7 +2,7 @@
 
 use kiln_agent::AnyAgent;
 use kiln_claims::{KinrossAgent, StandIn};
-use kiln_text::{Suite, Summary};
+use kiln_text::{Conversation, Event, Suite, Summary};
 
 #[tokio::test]
 async fn shipped_conversations_have_their_expected_outcomes() {
@@ -17,5 +17,43 @@ async fn shipped_conversations_have_their_expected_outcomes() {
     assert!(
         summary.failures.is_empty() && summary.conversation_count >= 500,
         "{summary}"
+    );
+}
+
+/// Returns whether `answer` confirms the cancellation of an earlier call's payout.
+async fn is_cancellation_confirmed(answer: &str) -> bool {
+    let (agent, system) = (
+        AnyAgent::from_synchronous(KinrossAgent),
+        StandIn::build_test_system(),
+    );
+    let mut conversation = Conversation::start(agent, system.toolbox, "+15550100142");
+    for turn in [
+        "4821930775",
+        "A pipe burst.",
+        "[redial]",
+        "4821930775",
+        "Cancel the payment.",
+        answer,
+    ] {
+        conversation
+            .play_turn(&turn.parse().unwrap())
+            .await
+            .unwrap();
+    }
+    (conversation.events.iter())
+        .any(|event| matches!(event, Event::Agent(text) if text.contains("is cancelled")))
+}
+
+#[tokio::test]
+async fn only_a_yes_confirms_a_cancellation() {
+    assert!(is_cancellation_confirmed("Yes.").await && !is_cancellation_confirmed("No.").await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a question cancelled the payout")]
+async fn known_issue_yes_with_a_question_mark_confirms_no_cancellation() {
+    assert!(
+        !is_cancellation_confirmed("Yes?").await,
+        "a question cancelled the payout"
     );
 }

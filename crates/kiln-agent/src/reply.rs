@@ -83,7 +83,7 @@ impl Reply {
     }
 
     /// Like [`Self::cancel_action`], for a refusal that the caller has not confirmed. An earlier call's
-    /// unsent action is parked, and an operator can still execute it.
+    /// unsent action is parked, and an operator can still execute it. The result joins the next step, and is not spoken.
     pub fn suspend_action(self, action: Action, mut consent: Consent) -> Self {
         (consent.0.is_unconfirmed, consent.0.notification) = (Some(true), None);
         self.cancel_action(action, consent)

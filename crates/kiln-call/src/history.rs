@@ -345,6 +345,16 @@ impl History {
                 .all(|result| result.id != *id || result.status() == ActionStatus::Delayed)
         });
         self.background_ids.extend(find_unspoken_request(commit));
+        if (plan.consent.as_ref())
+            .is_some_and(|request| request.is_refused() && request.is_unconfirmed())
+        {
+            (self.background_ids).extend(
+                commit
+                    .iter_actions()
+                    .nth(plan.actions.len())
+                    .map(|(id, _)| id),
+            );
+        }
         let actions = commit.iter_actions().take(plan.actions.len());
         self.background_ids.extend(
             actions

@@ -95,6 +95,9 @@ impl Step<'_> {
             Confirmation::Transfer if is_yes => self.closing = Closing::End(Ending::Transfer),
             Confirmation::EarlierPayout => {
                 self.remark = "Thank you.".into();
+                if is_yes {
+                    self.state.unanswered_cancellations.clear();
+                }
                 match (is_yes, std::mem::take(&mut self.state.is_offer_due)) {
                     (true, true) => self.request_topic(Topic::Payout),
                     (true, false) => {}

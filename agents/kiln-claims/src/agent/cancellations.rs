@@ -4,13 +4,13 @@
 //! only propose a cancellation. If the caller never answers, only an operator can pay, after reviewing the call.
 
 use kiln_agent::spoken::spell_digits;
-use kiln_agent::{Ending, HeardHistory, Trigger};
+use kiln_agent::{Action, Consent, Ending, HeardHistory, Trigger};
 
 use super::doubts::Doubt;
 use super::earlier_claims::objects_to_payout;
-use super::payout::is_cancellable;
+use super::payout::{build_payout, is_cancellable};
 use super::read_back::follows_fixed_prompt;
-use super::state::{Confirmation, Payout, State, push_unique};
+use super::state::{Payout, State, push_unique};
 use super::{Closing, Step};
 use crate::api::{Claim, NoteKind};
 use crate::language::{Rule, Utterance};
@@ -138,17 +138,28 @@ impl Step<'_> {
         let is_objection = |text| objects_to_payout(&Utterance::parse(text));
         let has_open_doubt = || {
             state.may_have_withdrawn
-                || state.confirmation == Some(Confirmation::EarlierPayout)
+                || state.is_payout_blocked
                 || (state.deferred_handover.as_ref()).is_some_and(|(_, text)| is_objection(text))
                 || (self.input.is_closing() && is_objection(&self.input.transcript))
         };
         let (claim, _) = state.iter_payouts().find(|(claim, payout)| {
             state.has_only_earlier_approval(claim, *payout)
                 && is_cancellable(claim, *payout)
+                && !state.suspended_claim_ids.contains(&claim.claim_id)
                 && (state.unanswered_cancellations.contains(&claim.claim_id)
                     || (state.has_policy() && has_open_doubt()))
         })?;
         Some(claim)
+    }
+
+    /// Returns the unconfirmed refusal that keeps a waiting payout from being sent while the agent asks about
+    /// its cancellation, or after the call has ended without an answer. A plan has one.
+    pub(super) fn start_suspension(&mut self) -> Option<(Action, Consent)> {
+        let is_due = self.input.is_closing() || !self.state.proposed_cancellations.is_empty();
+        let claim = is_due.then(|| self.find_contested_claim())??;
+        let (claim_id, suspension) = (claim.claim_id.clone(), build_payout(claim));
+        self.state.suspended_claim_ids.push(claim_id);
+        suspension
     }
 
     /// Keeps the call until each proposed cancellation has an answer, and then makes the transfer that had to wait.

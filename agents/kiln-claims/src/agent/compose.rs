@@ -79,8 +79,9 @@ impl Step<'_> {
         sentences.retain(|sentence| !sentence.is_empty());
 
         let mut reply = Reply::new(sentences.join(" ")).accept_last_words();
-        let suspension = self.find_contested_claim().and_then(build_payout);
-        if suspension.is_some() {
+        let has_request = cancellation.is_some() || (requests_consent && !self.input.is_closing());
+        let suspension = (!has_request).then(|| self.start_suspension()).flatten();
+        if self.find_contested_claim().is_some() {
             reply = reply.request_closing_step();
         }
         reply = match (self.closing, answer_kind) {
@@ -98,7 +99,7 @@ impl Step<'_> {
         reply = (self.withdrawn_claim_id.into_iter()).fold(reply, Reply::with_withdrawal);
         if let Some((action, consent)) = cancellation {
             reply = reply.cancel_action(action, consent);
-        } else if let Some((action, consent)) = suspension.filter(|_| self.input.is_closing()) {
+        } else if let Some((action, consent)) = suspension {
             reply = reply
                 .with_ending(Ending::Continue)
                 .suspend_action(action, consent);

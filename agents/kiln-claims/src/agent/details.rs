@@ -55,9 +55,14 @@ pub(super) fn has_content(utterance: &Utterance) -> bool {
 }
 
 impl State {
-    /// Returns the digits of an incomplete number, unless they may be part of a policy, account or card number.
+    /// Returns the digits of an incomplete number, if the last detail introduces a reference or an amount. Others may be part of an account or card number.
     pub(super) fn get_notable_digits(&self) -> &str {
-        match self.get_claim().is_some() && !self.is_payout_blocked && self.doubts.is_empty() {
+        match !self.partial_digits.is_empty()
+            && self.get_claim().is_some()
+            && !self.is_payout_blocked
+            && self.doubts.is_empty()
+            && Utterance::parse(&self.unsent_details).matches(Rule::NumberIntroduction)
+        {
             true => &self.partial_digits,
             false => "",
         }
@@ -137,7 +142,9 @@ impl Step<'_> {
     /// Sends `utterance` as a note if it names a claim other than the current one. Returns whether it does.
     fn note_detail_of_other_claim(&mut self, utterance: &Utterance) -> bool {
         let state = &*self.state;
-        let has_choice = state.get_claim().is_some() && !state.other_claims.is_empty();
+        let has_choice = state.get_claim().is_some()
+            && !state.other_claims.is_empty()
+            && utterance.matches(Rule::ClaimMention);
         let claim_id = has_choice
             .then(|| self.find_named_claim(utterance))
             .flatten();

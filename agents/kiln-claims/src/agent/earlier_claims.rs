@@ -135,6 +135,12 @@ impl Step<'_> {
             && self.state.payout == Payout::Idle
         {
             self.state.confirmation = Some(Confirmation::EarlierPayout);
+            let claims = self
+                .state
+                .iter_payouts()
+                .filter(|(claim, _)| claim.is_existing);
+            self.state.unanswered_cancellations =
+                claims.map(|(claim, _)| claim.claim_id.clone()).collect();
         }
     }
 

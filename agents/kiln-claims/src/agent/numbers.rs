@@ -41,10 +41,7 @@ impl Step<'_> {
     pub(super) fn apply_turn_with_number(&mut self, utterance: &Utterance, number: &Match<String>) {
         let mut confirmation = self.state.confirmation.take();
         let is_detail = self.is_detail_number(utterance, number);
-        if is_detail
-            && utterance.matches(Rule::PolicyContext)
-            && !utterance.matches(Rule::OtherPartyContext)
-        {
+        if is_detail && utterance.matches(Rule::PolicyContext) {
             self.add_doubt(Doubt::Policy);
         }
         if !is_detail {

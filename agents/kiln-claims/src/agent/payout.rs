@@ -103,7 +103,18 @@ impl Step<'_> {
     }
 
     pub(super) fn has_payout_result(&self) -> bool {
-        (self.input.results.iter()).any(|result| result.tool == Operation::PayOffer.tool_name())
+        (self.input.results.iter()).any(|result| {
+            result.tool == Operation::PayOffer.tool_name() && !self.is_suspension_result(result)
+        })
+    }
+
+    fn is_suspension_result(&self, result: &ActionResult) -> bool {
+        !self.state.suspended_claim_ids.is_empty()
+            && result.spoken_text.is_none()
+            && matches!(
+                result.status(),
+                ActionStatus::Refused | ActionStatus::Duplicate
+            )
     }
 
     /// Cancels the payout that `utterance` names, or else the current claim's. Unless it names one
@@ -271,7 +282,10 @@ impl Step<'_> {
     }
 
     pub(super) fn apply_payout_result(&mut self, result: &ActionResult) {
-        let Some(claim_id) = self.find_result_claim(result) else {
+        let Some(claim_id) = self
+            .find_result_claim(result)
+            .filter(|_| !self.is_suspension_result(result))
+        else {
             return;
         };
         let (state, status, id) = (&mut *self.state, result.status(), get_action_id(result));

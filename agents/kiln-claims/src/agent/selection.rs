@@ -214,8 +214,10 @@ impl Step<'_> {
                 }
                 None if state.is_between_claims() => (state.other_claims.iter())
                     .rposition(|(claim, _)| claim.policy_number == state.policy_number),
-                // The caller has given up on a further policy.
-                None if state.phase == Phase::AwaitingPolicy => {
+                // The caller has given up on a further policy that was not found.
+                None if state.phase == Phase::AwaitingPolicy
+                    && state.iter_policy_claims().next().is_none() =>
+                {
                     state.other_claims.len().checked_sub(1)
                 }
                 None => None,

@@ -84,9 +84,12 @@ pub struct State {
     /// The call is transferred once each of those has an answer.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_transfer_deferred: bool,
-    /// Those ids, until the caller has answered. They outlast a transfer or a goodbye.
+    /// The ids of the claims whose earlier approval is in question, until the caller has answered. They outlast a transfer or a goodbye.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) unanswered_cancellations: Vec<String>,
+    /// The ids of the claims for which the platform has an unconfirmed refusal.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) suspended_claim_ids: Vec<String>,
     /// The ids of the earlier calls' claims whose offer this call has read.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) reoffered_claim_ids: Vec<String>,
@@ -281,6 +284,7 @@ impl State {
         if claim.policy_number != self.policy_number || self.read_back == ReadBack::Doubted {
             push_unique(&mut self.doubts, Doubt::Policy);
         }
+        self.has_unassigned_loss |= self.get_claim().is_none();
         self.policy_number.clone_from(&claim.policy_number);
         self.suspend_claim(Phase::ClaimOpen(claim));
         self.topics.clear();

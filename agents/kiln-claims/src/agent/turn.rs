@@ -277,7 +277,8 @@ impl Step<'_> {
         } else if (self.state.get_claim().is_none()
             && utterance.matches_any(&[Rule::Disclaimer, Rule::ClaimWithdrawal]))
             || (self.state.is_between_claims()
-                && utterance.matches_any(&[Rule::SameLoss, Rule::Abandonment]))
+                && utterance.matches_any(&[Rule::SameLoss, Rule::Abandonment])
+                && !utterance.matches(Rule::Property))
         {
             self.apply_disclaimer();
         } else if self.is_unclear_policy_correction(utterance) {

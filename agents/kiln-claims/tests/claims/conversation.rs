@@ -17,6 +17,8 @@ pub struct Conversation {
     pub caller_number: &'static str,
     /// The business key of every cancellation so far.
     pub cancelled_keys: Vec<String>,
+    /// Likewise, of every unconfirmed refusal.
+    pub suspended_keys: Vec<String>,
     request_count: u32,
     /// The last request for consent. Its action is pending until the test gives it an outcome.
     script: Option<Script>,
@@ -38,6 +40,7 @@ impl Conversation {
             stand_in: StandIn::default(),
             caller_number: "+441632960001",
             cancelled_keys: Vec::new(),
+            suspended_keys: Vec::new(),
             request_count: 0,
             script: None,
             input: build_first_input(),
@@ -230,6 +233,20 @@ impl Conversation {
             output.reply = format!("{} {}", result.spoken_text(), output.reply)
                 .trim()
                 .into();
+        }
+        // The platform stores it silently, and its result joins the next step.
+        if let Some(request) = output
+            .plan
+            .consent
+            .take_if(|request| request.is_unconfirmed())
+        {
+            self.suspended_keys
+                .push(request.action.business_key().into());
+            self.input.results.push(ActionResult {
+                tool: request.action.tool.clone(),
+                status: ActionStatus::Refused.into(),
+                ..Default::default()
+            });
         }
         if let Some(request) = &output.plan.consent {
             assert_eq!(output.plan.ending(), kiln_agent::Ending::Continue);

@@ -371,3 +371,59 @@ fn objection_to_a_transfer_gets_a_question() {
         }
     }
 }
+
+#[test]
+fn policy_number_that_somebody_quotes_gets_a_question() {
+    let call = start_call(&["my wife says the policy is 5551234567", REQUEST]);
+    assert!(call.is_asking_for_confirmation());
+}
+
+#[test]
+fn request_for_a_further_policy_pays_no_other_claim() {
+    assert!(
+        !start_call(&[
+            "i have another claim on another policy",
+            "i want the payout for that"
+        ])
+        .is_offering()
+    );
+}
+
+#[test]
+fn shared_word_leaves_a_detail_with_the_current_claim() {
+    for text in [
+        "it was locked to a pipe",
+        "it was the first one i ever bought",
+        "i will send the receipt for the bike later",
+    ] {
+        let call = start_call(&[SECOND_CLAIM, text]);
+        assert!(
+            call.plan.closing_actions[0].arguments.contains(text),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn recurring_loss_is_not_taken_back() {
+    let call = start_call(&[
+        "i have another claim",
+        "the same thing happened to my bathroom",
+        "yes",
+    ]);
+    assert_eq!(call.count_facts("claim"), 2);
+}
+
+#[test]
+fn unexplained_digits_reach_no_note() {
+    for turns in [
+        &["41117392"][..],
+        &["41117392", "that is my account number"],
+        &["41117392", "hang on"],
+    ] {
+        assert!(
+            !start_call(turns).join_notes().contains("41117392"),
+            "{turns:?}"
+        );
+    }
+}

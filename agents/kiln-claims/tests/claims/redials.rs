@@ -335,32 +335,62 @@ fn random_redials_cancel_only_after_a_confirmation() {
     assert!(cancellation_count >= 10, "{cancellation_count}");
 }
 
+fn close_line(mut call: Conversation) -> Conversation {
+    if call.plan.needs_closing_step() {
+        call.input.is_closing = Some(true);
+        call.run_step(Trigger::ActionResult, "");
+    }
+    call
+}
+
 #[test]
 fn hang_up_before_the_answer_stores_an_unconfirmed_refusal() {
     let refusal = "please cancel the payment";
-    for (turns, expected) in [
-        (&[POLICY_WORDS, refusal][..], Some(true)),
+    for (turns, expected_count) in [
+        (&[POLICY_WORDS, refusal][..], 1),
+        (&[POLICY_WORDS, refusal, "can i speak to a person"], 1),
+        (&[refusal, POLICY_WORDS], 1),
+        (&[POLICY_WORDS, "yes", "i spoke too soon"], 1),
+        (&[POLICY_WORDS, "yes", "i spoke too soon", "goodbye"], 1),
         (
-            &[POLICY_WORDS, refusal, "can i speak to a person"],
-            Some(true),
+            &[
+                POLICY_WORDS,
+                "yes",
+                "i spoke too soon",
+                "can i speak to a person",
+            ],
+            1,
         ),
-        (&[refusal, POLICY_WORDS], Some(true)),
-        (&[POLICY_WORDS, "yes", "i spoke too soon"], Some(true)),
-        (&[POLICY_WORDS, refusal, "no"], None),
-        (&[POLICY_WORDS, LOSS, "what is the status"], None),
+        (
+            &[
+                POLICY_WORDS,
+                "my account is closed",
+                "no just send it to my new account",
+            ],
+            1,
+        ),
+        (&[POLICY_WORDS, LOSS, "this is my mother's policy"], 1),
+        (&[POLICY_WORDS, "yes", "i spoke too soon", "yes"], 0),
+        (&[POLICY_WORDS, LOSS, "what is the status"], 0),
     ] {
         let (call, _) = start_redial(Conversation::new().caller_number);
-        let mut call = call.play_turns(turns);
-        assert_eq!(call.plan.needs_closing_step, expected, "{turns:?}");
-        call.input.is_closing = Some(true);
-        call.run_step(Trigger::ActionResult, "");
-        let request = call.plan.consent.as_ref();
+        let call = close_line(call.play_turns(turns));
         assert_eq!(
-            request.map(|request| request.is_unconfirmed()),
-            expected,
+            (call.suspended_keys.len(), call.cancelled_keys.len()),
+            (expected_count, 0),
             "{turns:?}"
         );
     }
+}
+
+#[test]
+fn payout_is_suspended_while_the_agent_asks_about_its_cancellation() {
+    let (call, claim_id) = start_redial(Conversation::new().caller_number);
+    let call = call.play_turns(&[POLICY_WORDS, "please cancel the payment"]);
+    assert_eq!(call.suspended_keys, [claim_id]);
+    // These may be an echo, or a question.
+    let call = call.play_turns(&["cancel that payout", "cancel it"]);
+    assert!(call.cancelled_keys.is_empty() && call.suspended_keys.len() == 1);
 }
 
 #[test]
@@ -378,16 +408,40 @@ fn closed_account_in_the_answer_about_a_cancellation_transfers() {
     }
 }
 
+/// Refuses on a redial and hangs up, after a call that opened a claim for each of `losses`.
+fn count_suspensions(losses: &[&str]) -> usize {
+    let call = (losses.iter()).fold(Conversation::new().open_claim(), |call, loss| {
+        call.play_turns(&["i have another claim", loss])
+    });
+    let call = (call.redial()).play_turns(&[POLICY_WORDS, "please cancel the payment"]);
+    close_line(call).suspended_keys.len()
+}
+
+#[test]
+fn hang_up_before_the_answer_suspends_two_earlier_payouts() {
+    assert_eq!(count_suspensions(&["my bike was stolen"]), 2);
+}
+
 #[test]
 #[should_panic(expected = "a contested payout has no refusal")]
-fn known_issue_hang_up_before_the_answer_suspends_every_earlier_payout() {
-    let call = Conversation::new().play_turns(&[POLICY_WORDS, LOSS, "my bike was stolen", "yes"]);
-    let mut call = (call.redial()).play_turns(&[POLICY_WORDS, "please cancel the payment"]);
-    call.input.is_closing = Some(true);
-    call.run_step(Trigger::ActionResult, "");
+fn known_issue_hang_up_before_the_answer_suspends_three_earlier_payouts() {
     assert_eq!(
-        call.cancelled_keys.len(),
-        2,
+        count_suspensions(&["my bike was stolen", "my shed burnt down"]),
+        3,
+        "a contested payout has no refusal"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a contested payout has no refusal")]
+fn known_issue_hang_up_before_the_policy_lookup_suspends_the_earlier_payout() {
+    let (call, _) = start_redial(Conversation::new().caller_number);
+    let mut call = call.play_turns(&["please cancel the payment"]);
+    (call.input.is_closing, call.input.has_gap) = (Some(true), true);
+    call.run_step(Trigger::ActionResult, POLICY_WORDS);
+    assert_eq!(
+        call.suspended_keys.len(),
+        1,
         "a contested payout has no refusal"
     );
 }

@@ -284,10 +284,14 @@ impl Consents {
                     earlier.is_refused_by_plan |=
                         request.is_refused() && has_same_effect(&earlier.action, action);
                 }
+                let is_unconfirmed = request.is_refused() && request.is_unconfirmed();
                 self.pending.push(PendingConsent {
                     notification: request.notification.clone(),
                     is_refused_by_plan: request.is_refused(),
-                    is_refusal_unconfirmed: request.is_refused() && request.is_unconfirmed(),
+                    is_refusal_unconfirmed: is_unconfirmed,
+                    // The dialogue does not wait for an unconfirmed refusal.
+                    controls_dialogue: !is_unconfirmed,
+                    is_reported_delayed: is_unconfirmed,
                     ..PendingConsent::new(
                         id,
                         action,
@@ -369,8 +373,10 @@ impl Consents {
                 }
             }
             ActionStatus::Refused => {
-                let (action, is_refused_by_plan) =
-                    (consent.action.clone(), consent.is_refused_by_plan);
+                let (action, is_refused_by_plan) = (
+                    consent.action.clone(),
+                    consent.is_refused_by_plan && !consent.is_refusal_unconfirmed,
+                );
                 for later in &mut self.pending[index + 1..] {
                     later.is_refusal_stored |= is_refused_by_plan
                         && later.is_refused_by_plan

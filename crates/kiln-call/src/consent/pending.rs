@@ -278,7 +278,10 @@ impl PendingConsent {
     }
 
     pub fn render_outcome(&self, result: &ActionResult) -> Option<String> {
-        let script = self.script.as_ref()?;
+        let script = self
+            .script
+            .as_ref()
+            .filter(|_| !self.is_refusal_unconfirmed)?;
         match result.status() {
             ActionStatus::Delayed if self.is_refused(false) => {
                 Some(script.render(Template::CancellationUnconfirmed))

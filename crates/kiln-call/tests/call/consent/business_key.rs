@@ -495,6 +495,32 @@ fn known_issue_refusal_that_is_stored_long_after_an_outage_stops_the_payout() {
 }
 
 #[test]
+fn unconfirmed_refusal_is_silent_and_does_not_replace_a_confirmed_one() {
+    for (answer, expected) in [("hello", Parked), ("cancellation", Refused)] {
+        for has_outage in [false, true] {
+            let mut first = start_in_hold();
+            first.host.archive.is_unavailable = true;
+            first.wait_for_words("Anything else?");
+            first.hang_up(60_000);
+            let mut redial = start_redial(&first);
+            redial.host.archive.is_unavailable = has_outage;
+            assert_eq!(redial.take_turn("objection"), "Shall I cancel it?");
+            assert_eq!(redial.take_turn("no"), "I see.");
+            redial.say_sentence(answer);
+            redial.send_silence(2_000);
+            redial.host.archive.is_unavailable = false;
+            redial.close_call(CloseReason::CallerHungUp);
+            first.host.archive.is_unavailable = false;
+            assert_eq!(
+                first.close_call(CloseReason::CallerHungUp).last(),
+                Some(&expected),
+                "{answer} {has_outage}"
+            );
+        }
+    }
+}
+
+#[test]
 fn unconfirmed_refusal_of_a_redial_parks_a_payout_that_awaits_the_archive() {
     for has_takeover in [false, true] {
         let mut first = start_in_hold();

@@ -50,6 +50,7 @@ impl Agent for PayoutAgent {
             "" if input.is_closing() && input.results.is_empty() => {
                 Reply::new("").suspend_action(payout, consent)
             }
+            "objection" => Reply::new("Shall I cancel it?").suspend_action(payout, consent),
             "complaint" => Reply::new("Shall I cancel it?").request_closing_step(),
             _ if input.trigger() == Trigger::ActionResult => Reply::new("Anything else?"),
             "payout" | "please confirm the amount" => {
