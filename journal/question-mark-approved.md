@@ -4,7 +4,7 @@
 
 **Cause.** The grammar rejects an answer with a question mark, but the call removed punctuation from the recognizer's words first.
 
-**Fix.** The utterance's record notes the mark, and the evidence restores it.
+**Fix.** The utterance's record notes the mark, and the evidence restores it. An agent that asked for yes or no itself receives `is_question`.
 
 **Cost.** A recognizer that writes the mark by mistake costs the caller one more request.
 

@@ -6,16 +6,16 @@
 Most callers of that workload first approve in its last 30 s, so the run ends in a repetition.
 
 **Fix.** Terms that played without a loss and were approved stay heard. Only the question is repeated, and the new approval has a whole hold under the same limits.
-A spoken answer must follow the question, since earlier words may be the rest of a lost objection.
+Only the key answers it. The first version also took words, and an independent test by a model was paid on "okay" after a lost "no stop".
 
-Unpaid approvals in `measure_policy`, one seed each. No run had a violation.
+Unpaid approvals in `measure_policy`. No run had a violation.
 
 | Workload | Whole request | Question only |
 |---|---|---|
-| `weak-lines`, 3,000 calls | 28.9% | 20.2% |
-| The same for 630 s, 1,500 calls | 12.2% | 7.0% |
+| `weak-lines`, 3,000 calls, three seeds | 29.4-30.9% | 14.9-18.5% |
+| The same for 630 s, 1,500 calls, one seed | 11.8% | 6.1% |
 
-In the long run, half of the unpaid callers were transferred after eight requests. An earlier attempt at the same change was removed after one run of 400 calls each, too few to show the difference.
+In a long run, half of the unpaid callers were transferred after eight requests. An earlier attempt at the same change was removed after one run of 400 calls each, too few to show the difference.
 
 **Rejected on paper.** A second key press could pay at once, or after a hold that tolerates short losses. Both pay a caller who says "no" just after that press.
 Clean parts of several holds cannot be added up, because an objection is said only once.

@@ -478,6 +478,14 @@ impl History {
             None => self.build_input(played, text.played),
         };
         input.transcript.push_str(&text.transcript);
+        // Only the final transcript has the mark, so in other turns it would only cancel speculation.
+        if self.get_expectation(text).kind() == AnswerKind::YesNo
+            && self
+                .iter_turn_utterances()
+                .any(UtteranceFinalized::is_question)
+        {
+            input.is_question = Some(true);
+        }
         input.set_trigger(if text.is_keypad {
             Trigger::Keypad
         } else {

@@ -162,10 +162,9 @@ pub(crate) fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Def
                 .windows(words.len().max(1))
                 .any(|run| run == words)
     };
-    // Words soon after the loss may be the rest of an objection.
-    let may_continue_lost_words = request.earlier_terms_end_frame.is_some()
-        && answer.keys.is_empty()
-        && request.end_frame.is_none_or(|frame| first_frame < frame);
+    // Words may be the rest of a lost objection, or acknowledge that it seems to have worked.
+    let may_continue_lost_words =
+        request.earlier_terms_end_frame.is_some() && answer.keys.is_empty();
     if may_continue_lost_words
         || (request.terms_end_frame).is_none_or(|frame| first_frame < frame + MIN_REACTION_FRAMES)
     {
@@ -266,7 +265,7 @@ fn may_hide_terms(request: &Request, losses: impl Iterator<Item = Range<u32>> + 
         && exceeds_window_limit(losses, MAX_LOST_FRAMES, WORD_WINDOW_FRAMES)
 }
 
-/// Returns whether the next request needs only the question: the caller has approved terms that played
+/// Returns whether the next request needs only the key: the caller has approved terms that played
 /// without a defect, and only a later loss on the line may hide an objection or the key.
 pub fn can_omit_terms(evidence: &Evidence) -> bool {
     let Some(request) = &evidence.request else {
@@ -291,7 +290,10 @@ pub fn can_omit_terms(evidence: &Evidence) -> bool {
                 && !may_hide_terms(request, early_losses.clone())
                 && !exceeds_loss_limit(early_losses, MAX_LOST_FRAMES_WITH_KEY)
         });
+    let has_ignored_key = request.invites_key
+        && (evidence.turns.first()).is_some_and(|answer| answer.keys.is_empty());
     has_approved_terms
+        && !has_ignored_key
         && exceeds_loss_limit(losses, MAX_LOST_FRAMES)
         && !(evidence.missing.iter())
             .any(|(cause, _)| matches!(cause, MissingCause::Platform | MissingCause::Playout))

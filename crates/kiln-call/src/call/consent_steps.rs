@@ -189,7 +189,7 @@ impl Call {
             && can_omit_terms(&consent.evidence)
             && !self.is_playout_report_overdue(consent)
         {
-            return TemplateReply::without_terms(consent.id, script, invites_key);
+            return TemplateReply::without_terms(consent.id, script);
         }
         let mut reply = TemplateReply::new(consent.id, script, kind, invites_key);
         // Only the announcement commits an answer without a new request.

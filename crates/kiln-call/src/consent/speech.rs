@@ -36,14 +36,14 @@ impl TemplateReply {
         Self { text, step }
     }
 
-    /// Builds a request for a caller who has heard its terms.
-    pub fn without_terms(id: ActionId, script: &Script, invites_key: bool) -> Self {
-        let request = script.render_question(&[Template::Interrupted], invites_key);
+    /// Builds a request for the key, for a caller who has heard the terms.
+    pub fn without_terms(id: ActionId, script: &Script) -> Self {
+        let request = script.render_question(&[Template::Interrupted], true);
         let step = ConsentStep {
             id,
             kind: ConsentStepKind::Request.into(),
             question_word_count: request.question_word_count,
-            invites_key,
+            invites_key: true,
             omits_terms: Some(true),
         };
         Self {

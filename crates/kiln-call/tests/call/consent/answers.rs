@@ -30,6 +30,7 @@ fn question_mark_of_the_recognizer_keeps_an_answer_from_approving() {
             is_paid,
             "{answer}{mark}"
         );
+        assert_eq!(session.get_last_turn().input.is_question(), !is_paid);
     }
 }
 

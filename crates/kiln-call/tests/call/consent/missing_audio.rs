@@ -393,6 +393,20 @@ fn no_loss_hides_a_withdrawal_after_the_repeated_question() {
 }
 
 #[test]
+fn only_the_key_approves_without_the_terms() {
+    for text in ["okay", "all right", "yes"] {
+        for loss_ms in [0, 100] {
+            let mut session = start_after_short_request();
+            session.send_frames(Silence, CallerFrame::LOST, loss_ms);
+            session.send_silence(600);
+            assert_contains(&session.take_turn(text), KEY_REQUEST);
+            session.say_sentence("yes");
+            assert_eq!(session.settle_call(), [Succeeded]);
+        }
+    }
+}
+
+#[test]
 fn rest_of_a_lost_objection_does_not_answer_the_repeated_question() {
     for delay_ms in [0, 1_000, 2_000] {
         for pause_ms in (0..2_900).step_by(200) {
