@@ -565,9 +565,13 @@ impl Merger {
             }
             // An aligned copy that is behind has audio of a gap, or audio from before the anchors.
             true if input.is_aligned() => {
-                has_stalled
-                    && input.logged_offset.is_some()
-                    && input.position + MAX_DRIFT_FRAME_COUNT >= self.content_end
+                let is_current = input.logged_offset.is_some()
+                    && input.position + MAX_DRIFT_FRAME_COUNT >= self.content_end;
+                // In a silence, nothing aligns a copy after a gap or a key that it lacks.
+                let is_live = input.is_delivering
+                    && input.find_content_arrival() > Some(self.content_at)
+                    && !input.has_backlog(now);
+                has_stalled && (is_current || is_live)
             }
             // Only a copy that reaches the present has no frames from before the log's last ones.
             true => has_stalled && (input.is_delivering || !input.has_backlog(now)),

@@ -1080,6 +1080,22 @@ fn copy_behind_a_gap_repeats_no_audio_of_a_second_copy() {
 }
 
 #[test]
+fn live_audio_of_a_copy_behind_a_gap_continues_the_log() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "1");
+    harness.wait(300);
+    harness.wait(1000);
+    for symbol in 'l'..='z' {
+        harness.deliver(COPY, &symbol.to_string());
+        harness.wait(20);
+    }
+    harness.assert_log("a|1|lmnopqrstuvwxyz", &[]);
+}
+
+#[test]
 fn mismatched_copys_audio_is_kept_while_the_feed_has_only_fillers() {
     let mut harness = Harness::new(true);
     harness.deliver(0, "a");
