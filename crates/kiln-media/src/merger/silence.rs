@@ -29,7 +29,7 @@ impl SkippedAudio {
         self.anchors.is_empty()
     }
 
-    /// Returns `frame`, as silence if the log has its audio. The feed cannot skip a sequence number.
+    /// Returns `frame`, as a filler if the log has its audio. The feed cannot skip a sequence number.
     pub fn mute_duplicate(&mut self, frame: &CallerFrame) -> CallerFrame {
         let mut frame = *frame;
         let Some(digest) = self.anchors.front().and_then(|_| compute_digest(&frame)) else {
@@ -37,6 +37,10 @@ impl SkippedAudio {
         };
         if let Some(index) = (self.anchors.iter()).position(|anchor| anchor.digest == digest) {
             frame.audio = SILENCE;
+            frame.flags |= CallerFrame::SUPPRESSED;
+            if !frame.has_flag(LOSS_FLAGS) {
+                frame.flags |= CallerFrame::CONFIRMS_SILENCE;
+            }
             if frame.keypad == self.anchors[index].keypad {
                 frame.keypad = 0;
             }

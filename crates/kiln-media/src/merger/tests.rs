@@ -786,7 +786,7 @@ fn backlog_after_the_timers_silence_repeats_no_audio_of_the_copy() {
     harness.deliver(0, "..");
     harness.deliver(0, "bc..d");
     harness.wait(300);
-    harness.assert_log("a/..bc../.--..d", &[]);
+    harness.assert_log("a/..bc../.==..d", &[]);
 }
 
 /// Returns a call whose successor has taken the feed from the copy in a silence, with an empty `log`.
