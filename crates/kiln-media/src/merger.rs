@@ -505,6 +505,14 @@ impl Merger {
         if input.rank.is_none() || self.is_position_unknown(input) || may_be_hold_music {
             return Timestamp::MAX;
         }
+        // A copy's losses would only split the audio that a delayed feed has yet to deliver.
+        if input.is_redundant
+            && input.is_delivering
+            && input.source != self.feed
+            && (input.pending.iter()).all(|pending| pending.frame.has_flag(CallerFrame::LOST))
+        {
+            return Timestamp::MAX;
+        }
         if let Some(arrived_at) = self.find_unverified_loss(input) {
             return arrived_at + FEED_TIMEOUT;
         }

@@ -1096,6 +1096,16 @@ fn live_audio_of_a_copy_behind_a_gap_continues_the_log() {
 }
 
 #[test]
+fn losses_of_a_copy_do_not_split_the_audio_of_a_delayed_feed() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a___");
+    harness.wait(900);
+    harness.deliver(0, "bcd");
+    harness.assert_log("abcd", &[]);
+}
+
+#[test]
 fn mismatched_copys_audio_is_kept_while_the_feed_has_only_fillers() {
     let mut harness = Harness::new(true);
     harness.deliver(0, "a");
