@@ -10,7 +10,7 @@ known to be continuous has the weight 1.
 probe in normal use, to learn whether the carrier answers, and simple peers fail on an unknown `Call-ID`.
 
 **Fix.** After 1 s without any input, each call sends `OPTIONS` in its dialog every second, if the INVITE's `Allow` lists it. No response and no
-packet for 2.5 s is a cut. The dialog's state records an unanswered probe, so a carrier that ignores them causes one move at most.
+packet for 2.5 s is a cut. The next gateway [probes too](probe-moved-call-in-outage.md).
 
 **Cost.** Up to 60 requests on a gateway that hears nothing.
 

@@ -52,6 +52,8 @@ pub struct Invitation {
     pub is_optional: bool,
     /// Do not accept: every gateway gets this call, which never had audio, to check for a duplicate.
     pub is_duplicate_check: bool,
+    /// The owner works but hears no carrier.
+    pub is_carrier_unheard: bool,
     pub(crate) connection_index: usize,
 }
 

@@ -86,6 +86,7 @@ impl<Id: Copy + Eq> Client<Id> {
                 is_owner_silent: adoption.is_owner_silent(),
                 is_optional: adoption.is_optional(),
                 is_duplicate_check,
+                is_carrier_unheard: adoption.is_carrier_unheard(),
                 connection_index,
             }));
         }

@@ -23,6 +23,13 @@ impl Clients {
         })
     }
 
+    /// Returns whether the gateway at `index` is live but hears no carrier.
+    pub fn is_carrier_unheard(&self, index: usize) -> bool {
+        self[index].is_live
+            && self.monitor.get_avoidance_reason(index) == Some(AvoidanceReason::Failing)
+            && !get_gateway_report(&self[index]).hears_carrier()
+    }
+
     /// Returns why the calls of the gateway at `index` should move, although it is not `Down`.
     pub fn find_move_purpose(&self, index: usize) -> Option<Purpose> {
         self[index].gateway_name.as_ref()?;
@@ -54,12 +61,8 @@ impl Gateways for GatewayView<'_> {
     fn get_health(&self, route: Route) -> GatewayHealth {
         let index = route.client_index as usize;
         let client = &self.clients[index];
-        let reason = self.clients.monitor.get_avoidance_reason(index);
         // A gateway that does not hear its callers is as useless as a silent one.
-        if !client.is_live
-            || reason == Some(AvoidanceReason::Failing)
-                && !get_gateway_report(client).hears_carrier()
-        {
+        if !client.is_live || self.clients.is_carrier_unheard(index) {
             return GatewayHealth::Down;
         }
         let may_interrupt = match self.clients.find_move_purpose(index) {

@@ -251,6 +251,8 @@ impl Controller {
             } => {
                 let adoption = Adopt {
                     is_owner_silent: Some(is_owner_silent),
+                    is_carrier_unheard: owner
+                        .map(|route| self.clients.is_carrier_unheard(route.client_index as usize)),
                     ..self.calls[index].build_adoption()
                 };
                 if has_owner_failed && self.calls[index].frame_count == 0 {

@@ -27,6 +27,8 @@ pub struct Gateway {
     pub acknowledged_count: u32,
     pub owner_number: Option<u32>,
     is_retired: bool,
+    /// An invitation had `is_carrier_unheard`.
+    pub has_probe_request: bool,
     pub is_speech_interrupted: bool,
     pub duplicate_check_count: u32,
     pub has_end_request: bool,
@@ -56,6 +58,7 @@ impl Gateway {
             acknowledged_count: 0,
             owner_number: None,
             is_retired: false,
+            has_probe_request: false,
             is_speech_interrupted: false,
             duplicate_check_count: 0,
             has_end_request: false,
@@ -190,6 +193,7 @@ impl Harness {
                         gateway.call = Some(client.accept_invitation(now, &invitation))
                     }
                     ClientEvent::Invited(invitation) => {
+                        gateway.has_probe_request |= invitation.is_carrier_unheard;
                         gateway.has_redirect_request |= invitation.is_owner_silent
                     }
                     ClientEvent::StateChanged { state, .. } => {

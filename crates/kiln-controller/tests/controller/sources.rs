@@ -414,6 +414,11 @@ fn carrier_is_asked_to_redirect_at_once_only_if_the_failed_owner_keeps_its_strea
                 "wait_ms {wait_ms}"
             );
         }
+        let is_owner_connected = !harness.gateways[0].connections.is_empty();
+        assert_eq!(
+            (harness.gateways.iter()).any(|gateway| gateway.has_probe_request),
+            is_owner_connected
+        );
     }
 }
 

@@ -104,6 +104,15 @@ impl Dialog {
         .build_request(Method::Ack, Vec::new(), Vec::new())
     }
 
+    /// Builds an `OPTIONS` with the last CSeq, so that the owner's next request is still in order.
+    pub fn build_standby_probe(&self) -> Request {
+        Self {
+            local_sequence: self.local_sequence.saturating_sub(1),
+            ..self.clone()
+        }
+        .build_request(Method::Options, Vec::new(), Vec::new())
+    }
+
     /// Leaves the next CSeq for a repeat of our latest request with credentials.
     pub fn skip_sequence(&mut self) {
         self.local_sequence += 1;

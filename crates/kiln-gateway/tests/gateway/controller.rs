@@ -180,6 +180,7 @@ impl ControllerState {
             resume_token: TOKEN,
             carrier_state: self.carrier_state.clone(),
             is_owner_silent: Some(is_owner_silent),
+            is_carrier_unheard: Some(self.carrier_verdicts.contains(&Some(false))),
             ..Default::default()
         });
         Some(())

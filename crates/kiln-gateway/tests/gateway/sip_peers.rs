@@ -480,3 +480,30 @@ fn rejected_bye_after_the_apology_is_repeated_if_the_audio_has_not_moved() {
     carrier.answer_request("BYE", "500 Server Internal Error", "");
     assert!(parse_sequence(&carrier.answer_request("BYE", "200 OK", "")) > 1 << 30);
 }
+
+#[test]
+fn call_moves_after_a_failed_probe_only_to_a_gateway_whose_own_probe_is_answered() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let mut carrier = Carrier::new(gateways[0].sip_address);
+    carrier.send_request(
+        "INVITE",
+        "Allow: OPTIONS\r\n",
+        &carrier.build_sdp("sendrecv"),
+    );
+    cluster.wait_for_controller(|state| state.carrier_verdicts.contains(&Some(false)));
+    (cluster.lock_controller()).request_adoption(&gateways[1].name);
+    for probe_count in 0.. {
+        let request = std::iter::repeat_with(|| carrier.receive_message())
+            .find(|message| {
+                find_line(message, "Via: ").contains(&gateways[1].sip_address.to_string())
+            })
+            .unwrap();
+        if !request.starts_with("OPTIONS") {
+            return assert!(probe_count >= 2, "{request}");
+        }
+        if probe_count > 0 {
+            carrier.send_response(&request, "500 Server Internal Error", "");
+        }
+    }
+}

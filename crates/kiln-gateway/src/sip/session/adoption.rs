@@ -15,6 +15,9 @@ pub(in crate::sip) async fn adopt_call(
     invitation: Invitation,
     state: SessionState,
 ) {
+    if invitation.is_carrier_unheard && state.is_signalling_down(&server.transport).await {
+        return;
+    }
     let call_id = invitation.credentials.call_id;
     let leg = server.link.start_leg(CallSource::Invited(invitation)).await;
     let mut session = Session::new(server, queue, leg, call_id, state);

@@ -1,12 +1,16 @@
 //! Tests the path to the carrier with `OPTIONS` in the dialog (RFC 3261, section 11).
 
+use std::sync::Arc;
+
 use rsipstack::sip::{Header, Method, Request};
+use rsipstack::transport::SipConnection;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{Input, Phase, Role, Session};
+use super::{Input, Phase, Role, Session, SessionState};
 use crate::carrier_silence::CARRIER_PROBE_TIMEOUT;
 use crate::leg::Command;
+use crate::sip::transport::{Protocol, SipTransport};
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -44,12 +48,7 @@ impl Session {
         let (transport, inputs) = (self.server.transport.clone(), self.queue.sender.clone());
         let (protocol, connection) = (self.state.protocol, self.connection.clone());
         tokio::spawn(async move {
-            let exchange = async {
-                let transaction = transport.send_request(request, protocol, connection).await;
-                transaction.ok()?.receive().await
-            };
-            // A response of any status shows that the path works.
-            let is_answered = matches!(timeout(CARRIER_PROBE_TIMEOUT, exchange).await, Ok(Some(_)));
+            let is_answered = exchange_probe(&transport, request, protocol, connection).await;
             // The session may have ended.
             let _ = inputs.send(Input::ProbeResult { is_answered }).await;
         });
@@ -68,4 +67,33 @@ impl Session {
             (self.leg.send_command(Command::RecordProbe { is_answered })).await;
         }
     }
+}
+
+impl SessionState {
+    /// Returns whether the carrier answers neither the owner's probes nor this gateway's. A re-INVITE
+    /// would then fail too, and mute a call whose media may work.
+    pub(super) async fn is_signalling_down(&self, transport: &Arc<SipTransport>) -> bool {
+        self.probe_support == ProbeSupport::Unanswered
+            && !exchange_probe(
+                transport,
+                self.dialog.build_standby_probe(),
+                self.protocol,
+                None,
+            )
+            .await
+    }
+}
+
+/// Returns whether `request` gets a response. One of any status shows that the path works.
+async fn exchange_probe(
+    transport: &Arc<SipTransport>,
+    request: Request,
+    protocol: Protocol,
+    connection: Option<SipConnection>,
+) -> bool {
+    let exchange = async {
+        let transaction = transport.send_request(request, protocol, connection).await;
+        transaction.ok()?.receive().await
+    };
+    matches!(timeout(CARRIER_PROBE_TIMEOUT, exchange).await, Ok(Some(_)))
 }
