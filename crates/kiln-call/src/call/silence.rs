@@ -225,9 +225,15 @@ impl Call {
         if self.silence.has_repeated_request && self.is_consent_unanswered(context) {
             due += to_duration(context.settings.reprompt_delay_ms / 2);
         }
-        // What the line lost while the agent was speaking was not an answer.
-        let missed_answer = (self.silence.missed_answer)
-            .filter(|wait| self.line.estimate_time(wait.start_frame) >= self.playout.next_due);
+        // What the line lost while the agent was speaking was not an answer. Resending the last frames
+        // during an outage moves `next_due`, but not the frame that reports them as played.
+        let missed_answer = (self.silence.missed_answer).filter(|wait| {
+            self.line.estimate_time(wait.start_frame) >= self.playout.next_due
+                || self
+                    .playout
+                    .count_frames_since_playout(wait.start_frame + 1)
+                    > 0
+        });
         // A caller who asked for time makes noise while searching.
         if let Some(wait) = missed_answer.filter(|_| planned_delay_ms.is_none()) {
             due = due.min(self.estimate_wait_end(wait));

@@ -440,3 +440,17 @@ fn log_that_outruns_the_clock_does_not_shorten_a_protected_pause() {
         assert!((4_000..4_200).contains(&pause_ms), "{pause_ms}");
     }
 }
+
+#[test]
+fn caller_is_prompted_soon_after_an_outage_that_began_in_the_last_word() {
+    for outage_ms in (1_400..1_800).step_by(20) {
+        let mut session = Session::open();
+        session.wait_for_words("policy");
+        session.send_silence(320);
+        session.host.is_uplink_stalled = true;
+        session.send_frames(Silence, CallerFrame::LOST, outage_ms);
+        session.host.is_uplink_stalled = false;
+        session.send_silence(300);
+        assert!(session.wait_for_agent() < 1_000, "{outage_ms} ms");
+    }
+}
