@@ -68,8 +68,13 @@ fn caller_approves_at_any_steady_level_and_refuses_at_any_level() {
     }
 }
 
+/// Maps a phase from -1 to 1 to a sample. Both waveforms have the same power.
+type Waveform = fn(f32) -> f32;
+const SAWTOOTH: Waveform = |phase| phase;
+const SQUARE: Waveform = |phase| phase.signum() / 3_f32.sqrt();
+
 /// Sends 400 ms of a vowel, which the recognizer transcribes as `word`.
-fn say_voiced_word(session: &mut Session, word: &'static str, pitch_hz: usize, amplitude: f32) {
+fn say_voiced_word(session: &mut Session, word: &'static str, pitch_hz: usize, waveform: Waveform) {
     session.host.rewrite_response = Box::new(move |response| {
         if let response::Kind::Transcript(transcript) = response {
             transcript.words = vec![Word {
@@ -82,19 +87,19 @@ fn say_voiced_word(session: &mut Session, word: &'static str, pitch_hz: usize, a
     session.generate_background = Some(Box::new(move |host| {
         encode_frame(&std::array::from_fn(|index| {
             let phase = (host.frames.len() * FRAME_BYTES + index) * pitch_hz % 8_000;
-            (amplitude * (phase as f32 / 4_000.0 - 1.0)) as i16
+            (8_000.0 * waveform(phase as f32 / 4_000.0 - 1.0)) as i16
         }))
     }));
     session.send_silence(400);
     session.generate_background = None;
 }
 
-fn is_paid_after_voiced_answer(pitch_hz: usize, amplitude: f32) -> bool {
+fn is_paid_after_voiced_answer(pitch_hz: usize, waveform: Waveform) -> bool {
     let mut session = start_call();
     session.listen_to_reply();
-    say_voiced_word(&mut session, "payout", 210, 8_000.0);
+    say_voiced_word(&mut session, "payout", 210, SAWTOOTH);
     session.wait_for_words("approve?");
-    say_voiced_word(&mut session, "yes", pitch_hz, amplitude);
+    say_voiced_word(&mut session, "yes", pitch_hz, waveform);
     session.send_silence(6_000);
     session.settle_call() == [Succeeded]
 }
@@ -103,19 +108,19 @@ fn is_paid_after_voiced_answer(pitch_hz: usize, amplitude: f32) -> bool {
 fn voice_at_another_pitch_cannot_approve() {
     for (pitch_hz, is_paid) in [(115, false), (170, true), (260, true), (340, false)] {
         assert_eq!(
-            is_paid_after_voiced_answer(pitch_hz, 8_000.0),
+            is_paid_after_voiced_answer(pitch_hz, SAWTOOTH),
             is_paid,
             "{pitch_hz} Hz"
         );
     }
 }
 
-/// A caller's own words differ by as much: 6 dB, and a fifth of the pitch.
+/// Only the spectrum differs from the caller's.
 #[test]
 #[should_panic(expected = "another speaker approved the payout")]
 fn known_issue_bystander_at_a_similar_level_cannot_approve() {
     assert!(
-        !is_paid_after_voiced_answer(165, 4_000.0),
+        !is_paid_after_voiced_answer(210, SQUARE),
         "another speaker approved the payout"
     );
 }
