@@ -4,7 +4,7 @@
 
 **Cause.** Every resolution needed the call's log.
 
-**Fix.** An execution names the lost call, and dismisses its release once the operator gives that id and `--verified-unapplied`.
+**Fix.** An execution names the lost call, and dismisses its release once the operator gives that id and `--verified-unapplied`. A second test showed that the empty tombstone of its erased audio must count as lost too.
 
 **Cost.** None measured.
 

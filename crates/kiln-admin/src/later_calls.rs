@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use kiln_archive::{CallSummary, Manifest};
+use kiln_archive::{CallSummary, Manifest, hash_policy};
 use kiln_consent::sequence::Obstacle;
 use kiln_log::{CallLog, LiveCalls};
 use kiln_protocol::CallId;
@@ -16,9 +16,7 @@ use kiln_protocol::record::CloseReason;
 use kiln_protocol::record::record::Kind;
 
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records, list_actions};
-use crate::index::{
-    ARGUMENT_LABEL, CallerNumber, LabelValue, NationalNumber, Term, hash_argument, list_terms,
-};
+use crate::index::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
 use crate::masking::mask_labels;
 use crate::search::{build_id_bound, list_all_ids};
 use crate::{ActionQuery, Admin, CallListing, Error};
@@ -112,13 +110,12 @@ impl Admin {
         let Some(policy) = action.labels.get(POLICY_LABEL) else {
             return Ok(call_ids);
         };
-        let (mut calls, hash) = (BTreeSet::new(), hash_argument(policy));
-        for (key, value) in [(POLICY_LABEL, policy), (ARGUMENT_LABEL, &hash)] {
-            calls.extend(self.find_later_calls(
-                action,
-                &[Term::Label(key, LabelValue(value))],
-                snapshot,
-            )?);
+        let mut calls = BTreeSet::new();
+        for term in [
+            Term::Label(POLICY_LABEL, LabelValue(policy)),
+            Term::PolicyHash(hash_policy(policy)),
+        ] {
+            calls.extend(self.find_later_calls(action, &[term], snapshot)?);
         }
         for call_id in calls {
             if logs.iter().all(|log| log.call_id != call_id) {
@@ -237,10 +234,12 @@ impl Admin {
     /// Returns whether the call of `manifest` would forbid an action of a live call, once that is parked.
     pub(crate) fn forbids_live_action(&self, manifest: &Manifest) -> Result<bool, Error> {
         let summary = CallSummary::from_records(&manifest.records);
-        let terms = Vec::from_iter(
-            list_terms(&summary, false)
-                .filter(|term| matches!(term, Term::National(_) | Term::Label(..))),
-        );
+        let terms = Vec::from_iter(list_terms(&summary, false).filter(|term| {
+            matches!(
+                term,
+                Term::National(_) | Term::Label(..) | Term::PolicyHash(_)
+            )
+        }));
         let mut actions = Vec::new();
         for call in &self.list_live_calls()?.calls {
             if list_terms(&call.summary, false).any(|term| terms.contains(&term))

@@ -16,8 +16,16 @@ impl Admin {
     ) -> Result<bool, Error> {
         let (archive, business_key) = (self.reader.archive(), action.release.business_key.clone());
         let entries = archive.read_sequence(&business_key)?;
+        let is_empty_tombstone = |log: kiln_log::CallLog| log.is_archived && log.records.is_empty();
         let release = match find_effective_release(&entries) {
-            Some(release) if self.reader.read_call(release.call_id)?.is_none() => release,
+            Some(release)
+                if self
+                    .reader
+                    .read_call(release.call_id)?
+                    .is_none_or(is_empty_tombstone) =>
+            {
+                release
+            }
             _ => return Ok(false),
         };
         if !resolution.is_verified_unapplied

@@ -36,14 +36,16 @@ impl ObjectId {
         (self.to_u128() >> RANDOM_BITS) as u64
     }
 
-    pub(crate) fn from_u128(value: u128) -> Self {
+    /// The inverse of [`Self::to_u128`].
+    pub fn from_u128(value: u128) -> Self {
         Self {
             high: (value >> 64) as u64,
             low: value as u64,
         }
     }
 
-    pub(crate) fn to_u128(self) -> u128 {
+    /// Returns the id as one number.
+    pub fn to_u128(self) -> u128 {
         u128::from(self.high) << 64 | u128::from(self.low)
     }
 

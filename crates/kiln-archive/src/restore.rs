@@ -13,8 +13,8 @@ use crate::manifest::CALLS;
 use crate::pack::PACKS;
 use crate::{Archive, Error, Marker};
 
-/// Covers the difference between a controller's clock and the archive's.
-const CLOCK_MARGIN_MS: u64 = 5 * 60_000;
+/// A log stays open after its last pack while an action is retried, which ends within a day.
+const MAX_OPEN_DURATION_MS: u64 = 24 * 3_600_000;
 
 /// The remains of the calls that a restore has lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ impl Archive {
             let first_ms = last_call.map_or(0, |id| id.unix_ms().min(last_pack.unix_ms()));
             RestoreLoss {
                 call_ids,
-                pack_unix_ms: first_ms.saturating_sub(CLOCK_MARGIN_MS)..=last_pack.unix_ms(),
+                pack_unix_ms: first_ms.saturating_sub(MAX_OPEN_DURATION_MS)..=last_pack.unix_ms(),
             }
         }))
     }

@@ -27,6 +27,9 @@ pub struct CallSummary {
     /// The labels that later plans replaced with other values.
     #[prost(message, repeated, tag = 6)]
     pub replaced_labels: Vec<ReplacedLabel>,
+    /// [`hash_policy`] of each policy in an action's arguments. One that is not verified has no label.
+    #[prost(uint32, repeated, tag = 7)]
+    pub policy_hashes: Vec<u32>,
 }
 
 /// An earlier value of a label.
@@ -38,6 +41,12 @@ pub struct ReplacedLabel {
     /// The earlier value.
     #[prost(string, tag = 2)]
     pub value: String,
+}
+
+/// Ignores case and separators. The hash has 24 bits, too few to reveal ten digits of a card.
+pub fn hash_policy(policy: &str) -> u32 {
+    let text = String::from_iter(policy.matches(char::is_alphanumeric)).to_lowercase();
+    xxhash_rust::xxh3::xxh3_64(text.as_bytes()) as u32 >> 8
 }
 
 impl CallSummary {
@@ -68,6 +77,24 @@ impl CallSummary {
         })
     }
 
+    /// Adds `policy` to [`Self::policy_hashes`].
+    pub fn add_policy(&mut self, policy: &str) {
+        let hash = hash_policy(policy);
+        if !self.policy_hashes.contains(&hash) {
+            self.policy_hashes.push(hash);
+        }
+    }
+
+    fn add_policy_arguments(&mut self, arguments: &str) {
+        for (key, value) in
+            serde_json::from_str::<serde_json::Map<_, _>>(arguments).unwrap_or_default()
+        {
+            if key.contains("policy") {
+                self.add_policy(&value.to_string());
+            }
+        }
+    }
+
     fn set_label(&mut self, key: String, new_value: String) {
         let previous = self.labels.insert(key.clone(), new_value.clone());
         let replaced = (previous.filter(|value| *value != new_value))
@@ -82,6 +109,8 @@ impl CallSummary {
             Some(Kind::CallOpened(opened)) => self.caller_number = opened.caller_number,
             Some(Kind::StepCommitted(step)) => {
                 self.turn_count = self.turn_count.max(step.turn);
+                step.iter_actions()
+                    .for_each(|(_, action)| self.add_policy_arguments(&action.arguments));
                 for (key, value) in step.plan.labels {
                     self.set_label(key, value);
                 }

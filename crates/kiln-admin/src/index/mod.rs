@@ -11,16 +11,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use kiln_archive::{Archive, CallSummary, Manifest, Marker, ReplacedLabel};
+use kiln_archive::{Archive, CallSummary, Manifest, Marker};
 use kiln_protocol::{CallId, Message};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, params};
 
 pub(crate) use self::deliveries::StreamPositions;
-pub(crate) use self::terms::{
-    ARGUMENT_LABEL, CallerNumber, LabelValue, NationalNumber, Term, hash_argument, list_terms,
-};
-use crate::masking::mask_summary;
+pub(crate) use self::terms::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
+use crate::masking::{list_possible_policies, mask_summary};
 use crate::private_files::{create_private_directory, inherit_owner};
 use crate::{CallListing, CallState, Error};
 
@@ -217,13 +215,10 @@ impl From<Manifest> for Entry {
     fn from(manifest: Manifest) -> Self {
         let mut summary = CallSummary::from_records(&manifest.records);
         mask_summary(&mut summary);
-        if summary.has_parked_action {
-            for value in terms::list_argument_hashes(&manifest) {
-                summary.replaced_labels.push(ReplacedLabel {
-                    key: ARGUMENT_LABEL.into(),
-                    value,
-                });
-            }
+        // A hang-up can precede the lookup.
+        if summary.policy_hashes.is_empty() {
+            let records = crate::detail::decode_records(&manifest.records).unwrap_or_default();
+            list_possible_policies(&records).for_each(|digits| summary.add_policy(&digits));
         }
         Self {
             call_id: manifest.call_id,

@@ -1,12 +1,8 @@
 //! The search keys of a call, and the forms in which people type them.
 
-use kiln_archive::{CallSummary, Manifest};
+use kiln_archive::CallSummary;
 use rusqlite::ToSql;
 
-use crate::detail::{ActionState, decode_records, list_actions};
-
-/// A label that only the index has: [`hash_argument`] of each argument of a parked action.
-pub(crate) const ARGUMENT_LABEL: &str = "\0argument";
 /// A number with this many digits and no leading zero includes its country code.
 const MIN_INTERNATIONAL_DIGITS: u32 = 11;
 
@@ -106,6 +102,8 @@ pub(crate) enum Term<'a> {
     /// The caller's [`NationalNumber::value`].
     National(u64),
     Label(&'a str, LabelValue<'a>),
+    /// One of [`CallSummary::policy_hashes`].
+    PolicyHash(u32),
     /// The call has a parked action.
     Parked,
     /// The call has a parked action that is not known to be resolved.
@@ -126,28 +124,12 @@ impl ToSql for Term<'_> {
                 String::from_iter(value.iter_characters())
             )
             .into_sql(target),
+            Self::PolicyHash(hash) => format!("policy:{hash}").into_sql(target),
             Self::Parked => "parked".to_sql(target),
             Self::Unresolved => "unresolved".to_sql(target),
             Self::Recorded => "recorded".to_sql(target),
         }
     }
-}
-
-/// The hash is too short to reveal an account's number.
-pub(crate) fn hash_argument(value: &str) -> String {
-    crate::operators::hash_token(&String::from_iter(LabelValue(value).iter_characters()))[..6]
-        .to_owned()
-}
-
-/// Returns the values of [`ARGUMENT_LABEL`]. A lookup that got no answer sets no label of its own.
-pub(super) fn list_argument_hashes(manifest: &Manifest) -> Vec<String> {
-    let records = decode_records(&manifest.records).unwrap_or_default();
-    let actions = list_actions(manifest.call_id, &records).into_iter();
-    (actions.filter(|action| action.state == ActionState::Parked))
-        .filter_map(|action| serde_json::from_str::<serde_json::Map<_, _>>(&action.arguments).ok())
-        .flatten()
-        .filter_map(|(_, value)| value.as_str().map(hash_argument))
-        .collect()
 }
 
 pub(crate) fn list_terms(summary: &CallSummary, is_erased: bool) -> impl Iterator<Item = Term<'_>> {
@@ -166,6 +148,7 @@ pub(crate) fn list_terms(summary: &CallSummary, is_erased: bool) -> impl Iterato
     (recorded.into_iter().chain(parked).flatten())
         .chain(national)
         .chain(labels)
+        .chain(summary.policy_hashes.iter().copied().map(Term::PolicyHash))
 }
 
 #[cfg(test)]

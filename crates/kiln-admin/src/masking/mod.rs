@@ -20,7 +20,9 @@ use self::numbers::{
     MIN_CARD_DIGITS, Number, Topic, find_key_topic, find_numbers, follows_prefix, is_card_number,
     split_text,
 };
-pub(crate) use self::speech::{has_untranscribed_late_frames, list_untranscribed_frames};
+pub(crate) use self::speech::{
+    has_untranscribed_late_frames, list_possible_policies, list_untranscribed_frames,
+};
 use crate::detail::{CallDetail, to_milliseconds};
 
 const PLACEHOLDER: &str = "[masked]";
@@ -211,7 +213,11 @@ impl Mask {
                 (items.iter_mut()).for_each(|item| self.mask_api_value(item, scope))
             }
             Value::Object(fields) => {
-                let start_ms = fields.get("start_ms").and_then(Value::as_u64);
+                let position_key = match fields.get("kind").and_then(Value::as_str) {
+                    Some("late_speech") => "at_ms",
+                    _ => "start_ms",
+                };
+                let start_ms = fields.get(position_key).and_then(Value::as_u64);
                 let is_in_secret = start_ms.is_some_and(|start_ms| {
                     self.frames.iter().any(|frames| {
                         (to_milliseconds(frames.start)..to_milliseconds(frames.end))

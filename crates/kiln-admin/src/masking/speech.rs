@@ -7,7 +7,9 @@ use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{MissingCause, Record, Word};
 
 use super::MIN_UNEXPLAINED_DIGITS;
-use super::numbers::{Number, Topic, find_numbers, find_topic, is_linking_word, split_text};
+use super::numbers::{
+    MIN_CARD_DIGITS, Number, Topic, find_numbers, find_topic, is_linking_word, split_text,
+};
 
 /// Groups of digits within this many words of each other may be one number, said with interruptions.
 const MAX_INTERRUPTION_WORDS: usize = 12;
@@ -65,6 +67,13 @@ pub(super) fn list_caller_numbers(records: &[Record]) -> Vec<SpokenNumber> {
         }
     };
     numbers.into_iter().map(add_source).collect()
+}
+
+/// Returns the caller's numbers that are longer than an account's and shorter than a card's.
+pub(crate) fn list_possible_policies(records: &[Record]) -> impl Iterator<Item = String> {
+    let numbers = find_numbers(&list_caller_words(records).0).into_iter();
+    (numbers.map(|number| number.digits))
+        .filter(|digits| (MIN_INTERRUPTED_DIGITS + 1..MIN_CARD_DIGITS).contains(&digits.len()))
 }
 
 fn mark_interrupted_numbers(numbers: &mut [Number]) {

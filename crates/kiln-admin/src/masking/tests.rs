@@ -282,3 +282,16 @@ fn read_back_that_joins_masked_groups_is_masked() {
         assert_eq!(mask_dialogue(dialogue), expected);
     }
 }
+
+#[test]
+fn late_speech_event_is_masked_by_its_position() {
+    let mask = Mask::new(&build_records("my card is|four five|three two|nine one"));
+    let value = mask.mask_value(&json!([
+        { "at_ms": 2000, "kind": "late_speech", "description": "four five" },
+        { "at_ms": 2000, "kind": "gap", "description": "80 ms" },
+    ]));
+    assert_eq!(
+        [&value[0]["description"], &value[1]["description"]],
+        [PLACEHOLDER, "80 ms"]
+    );
+}

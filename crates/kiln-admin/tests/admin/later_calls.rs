@@ -410,3 +410,19 @@ fn call_whose_lookup_of_the_policy_got_no_answer_needs_a_review() {
     assert_eq!(execute_batch(&admin).succeeded, [other_id]);
     assert_not_executed(&admin, &id, &redial.id.to_string());
 }
+
+#[test]
+fn call_that_ended_before_the_lookup_of_its_spoken_policy_needs_a_review() {
+    let (fixture, admin) = create_admin(&[]);
+    let mut call = ConsentCall::new(1, 60, 900)
+        .set_policy("4821930775")
+        .say_turns(&["yes"]);
+    let id = call.finish_call(&fixture, ActionStatus::Parked);
+    let text =
+        "my account is closed my policy is four eight two one nine three zero seven seven five";
+    let mut redial = ConsentCall::new(3, 30, 900)
+        .remove_dialogue()
+        .say_turns(&[text]);
+    redial.finish_call(&fixture, ActionStatus::Withdrawn);
+    assert_not_executed(&admin, &id, &redial.id.to_string());
+}

@@ -460,17 +460,8 @@ fn new_host_of_a_running_cluster_records_no_rollback() {
 fn audio_without_a_manifest_is_erased_beyond_its_first_hour() {
     let fixture = Fixture::new();
     let call = make_call(1, 5, ActionStatus::Succeeded);
-    let root = fixture.root.path().join("archive");
     for elapsed_s in [10, 3630, 5000] {
-        let parts = fixture.archive.put_pack(vec![call.build_audio()]).unwrap();
-        let name = CallId::new(call.id.unix_ms() + elapsed_s * 1000, 0, 0).to_string();
-        let directory = root.join("packs").join(&name[..7]);
-        fs::create_dir_all(&directory).unwrap();
-        fs::rename(
-            root.join(parts[0].build_pack_path().as_ref()),
-            directory.join(name),
-        )
-        .unwrap();
+        put_old_pack(&fixture, &call, elapsed_s);
     }
     fixture
         .open_admin("index", Settings::default())
@@ -564,10 +555,28 @@ fn restored_call_reads_as_erased_before_it_is_erased_again() {
 
 #[test]
 fn release_of_a_lost_call_is_dismissed_once_an_operator_has_verified_it() {
+    check_lost_release(false);
+}
+
+#[test]
+fn release_of_a_lost_call_is_dismissed_after_the_erasure_of_its_audio() {
+    check_lost_release(true);
+}
+
+fn check_lost_release(is_erased: bool) {
     let (fixture, admin) = create_admin(&[]);
-    let lost = crate::consent_call::ConsentCall::new(1, 90, 900);
+    let lost = crate::consent_call::ConsentCall::new(1, 30, 900);
     lost.append_entries(&fixture, &[kiln_protocol::sequence::EntryKind::Release]);
-    let (_, id) = park_approval(&fixture, 1);
+    if is_erased {
+        let part = kiln_archive::PackPart {
+            call_id: lost.id,
+            ..Default::default()
+        };
+        fixture.archive.put_pack(vec![part]).unwrap();
+        admin.erase_call(lost.id).unwrap();
+    }
+    let id = (crate::consent_call::ConsentCall::new(1, 5, 900).say_turns(&["yes"]))
+        .finish_call(&fixture, ActionStatus::Parked);
     let execute_action = |is_verified: bool, call_ids: &[CallId]| {
         let json = serde_json::json!({
             "decision": "execute", "operator": "test",
@@ -619,5 +628,39 @@ fn objects_that_root_writes_belong_to_the_archives_owner() {
         .unwrap();
     for path in list_paths() {
         assert_eq!(get_owner(&path), get_owner(&root), "{path:?}");
+    }
+}
+
+/// Stores the audio as if it had been uploaded `elapsed_s` after the call began.
+fn put_old_pack(fixture: &Fixture, call: &SampleCall, elapsed_s: u64) {
+    let root = fixture.root.path().join("archive");
+    let parts = fixture.archive.put_pack(vec![call.build_audio()]).unwrap();
+    let name = CallId::new(call.id.unix_ms() + elapsed_s * 1000, 0, 0).to_string();
+    let directory = root.join("packs").join(&name[..7]);
+    fs::create_dir_all(&directory).unwrap();
+    fs::rename(
+        root.join(parts[0].build_pack_path().as_ref()),
+        directory.join(name),
+    )
+    .unwrap();
+}
+
+#[test]
+fn erasure_by_caller_finds_lost_calls_whose_logs_stayed_open_for_hours() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let calls = [1, 19].map(|age_hours| make_call(age_hours, age_hours, ActionStatus::Parked));
+    calls
+        .iter()
+        .for_each(|call| put_old_pack(&fixture, call, 10));
+    fixture
+        .create_guard("index")
+        .inspect_unknown_archive()
+        .unwrap();
+    for call in &calls {
+        assert_eq!(
+            admin.erase_caller(&call.caller).unwrap().erased_calls,
+            [call.id]
+        );
+        assert!(!has_audio(&fixture, call));
     }
 }

@@ -345,3 +345,31 @@ fn known_issue_host_without_the_mount_is_refused_by_another_cluster_with_its_arc
     node.wait().unwrap();
     assert!(!has_answered, "the other cluster's controller answers");
 }
+
+#[test]
+fn open_call_whose_lookup_of_the_policy_is_being_retried_needs_a_review() {
+    let directory = extract_released_data("0.2.0");
+    let claims_system = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = claims_system.local_addr().unwrap();
+    directory.read_output(&format!(
+        "cluster up --calls=4 --set=claims.url=http://{address}"
+    ));
+    let action = directory.read_json("actions list")["actions"][0].clone();
+    let script = "caller_number = '+15550109999'\n[[turn]]\npress = '4821930775'";
+    fs::write(directory.0.path().join("redial.toml"), script).unwrap();
+    let mut redial_id = String::new();
+    wait_until(|| {
+        directory.run_command("call redial.toml");
+        redial_id = directory.read_json("calls list")["calls"][0]["id"]
+            .as_str()
+            .unwrap()
+            .to_owned();
+        directory.read_json(&format!("calls show {redial_id}"))["actions"][0]["state"] == "running"
+    });
+    let command = format!(
+        "actions resolve {} --execute --operator=test --verified-unapplied",
+        action["id"].as_str().unwrap()
+    );
+    let output = read_incomplete_output(&directory, &command);
+    assert!(output.contains(&redial_id), "{output}");
+}
