@@ -253,6 +253,8 @@ impl RtpReceiver {
         let depacketizer = &mut self.depacketizer;
         timeline.logs_input_on_hold = (depacketizer.hold_sound.as_ref())
             .is_some_and(|sound| sound.may_caller_precede_answer(now - first_packet_at));
+        // A source may send nothing on hold.
+        depacketizer.is_silence_announced = true;
         // The packets cover the time that the timer has filled since.
         let elapsed = first_packet_at - depacketizer.next_audio_at.unwrap_or(first_packet_at);
         let filled_count = &mut depacketizer.filled_sample_count;

@@ -702,3 +702,30 @@ fn empty_frames_tell_a_ringing_transfer_from_a_hold_by_the_carrier() {
         assert_eq!(flags, [expected]);
     }
 }
+
+#[test]
+fn hold_without_packets_is_no_loss_if_they_resume_before_the_answer() {
+    for (hold_frame_count, early_frame_count) in [(150, 1), (150, 25), (400, 1), (400, 25)] {
+        let mut call = TestCall::new(build_parameters());
+        call.run_frames(100, &[(NEGOTIATED, 0xFF)]);
+        call.apply_parameters(build_parameters_for(NEGOTIATED, true));
+        call.run_frames(hold_frame_count, &[]);
+        call.apply_parameters(RtpParameters {
+            is_answer_pending: true,
+            ..build_parameters_for(NEGOTIATED, true)
+        });
+        for index in 0..50 {
+            if index == early_frame_count {
+                call.apply_parameters(build_parameters());
+            }
+            // Only the timestamp has advanced during the hold.
+            let mut packet = build_packet(call.sequence, 0xFF);
+            packet[2..4].copy_from_slice(&u16::to_be_bytes(100 + index));
+            call.receive_packet(NEGOTIATED, &packet);
+            call.run_frames(1, &[]);
+        }
+        let loss_flags = CallerFrame::LOST | CallerFrame::REVEALS_LOSS;
+        let has_loss = (call.take_flags().iter()).any(|flags| flags & loss_flags != 0);
+        assert!(!has_loss, "{hold_frame_count}, {early_frame_count}");
+    }
+}
