@@ -4,8 +4,10 @@
 
 **Cause.** All audio of a copy counted as hold music while the last logged frame was on hold, even if the owner was dead or had no stream.
 
-**Fix.** Only a hold frame of an owner that receives the hold discards it. Otherwise it is late.
+**Fix.** That audio stays pending. A hold frame of an owner that receives the hold discards it, as does the end of the call. If the call continues, it is late.
 
-**Cost.** Hold music is logged as late while a held call changes its gateway.
+**Failed attempt.** Logging it as late after 300 ms recorded hold music, and on Twilio the conversation with the colleague, whose card number a second test then read as a viewer.
 
-**Tests.** `copys_audio_on_hold_is_late_while_the_owner_delivers_nothing` and `copys_audio_is_late_in_a_hold_that_the_owner_cannot_hear` in `kiln-media`.
+**Cost.** The copy's frames are unacknowledged meanwhile. Speech while a Twilio transfer rings is not logged if the transfer succeeds.
+
+**Tests.** `copys_audio_on_hold_without_an_owner_is_late_only_if_the_hold_has_ended` and `copys_audio_of_a_dial_is_logged_only_if_the_call_continues` in `kiln-media`.

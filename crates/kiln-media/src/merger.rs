@@ -55,6 +55,11 @@ struct Anchor {
 }
 
 impl Anchor {
+    /// Returns whether the frame has only a key, which the carrier may not send to `input`.
+    fn is_silence_for(&self, input: &Input) -> bool {
+        input.is_redundant && self.digest == u64::from(self.keypad)
+    }
+
     /// The carrier sends a frame to one primary source only, so two of those never match.
     fn matches_frame(&self, input: &Input, digest: Option<u64>) -> bool {
         Some(self.digest) == digest && (self.is_redundant || input.is_redundant)
@@ -116,6 +121,8 @@ pub struct Merger {
     rank_gaps: Vec<(u32, u32)>,
     /// The frames before this index were logged by an earlier controller, and have anchors only if a source lagged.
     first_restored_index: u32,
+    /// When the first frame after the last hold was logged.
+    hold_ended_at: Timestamp,
     /// No wait starts before this time.
     waits_start_at: Timestamp,
 }
@@ -154,6 +161,7 @@ impl Merger {
             is_owner_announced: true,
             rank_gaps: Vec::new(),
             first_restored_index: 0,
+            hold_ended_at: Timestamp::ZERO,
             waits_start_at: Timestamp::ZERO,
         }
     }
@@ -499,9 +507,8 @@ impl Merger {
         if self.is_superseded(input) || input.pending.len() > MAX_BACKLOG_FRAME_COUNT {
             return Timestamp::ZERO;
         }
-        let may_be_hold_music = input.is_redundant
-            && self.discards_hold_audio
-            && (self.inputs.iter()).any(|feed| feed.source == self.feed && feed.is_delivering);
+        // Only the owner's next frames show whether this is hold music, or a transferred conversation.
+        let may_be_hold_music = input.is_redundant && self.is_on_hold;
         if input.rank.is_none() || self.is_position_unknown(input) || may_be_hold_music {
             return Timestamp::MAX;
         }
@@ -533,7 +540,7 @@ impl Merger {
         // Sources make fillers by their own timers, so a surplus of them shows no lag.
         let waiting_since = (input.find_content_arrival())
             .unwrap_or(oldest.arrived_at.max(self.get_progress_time(input)))
-            .max(self.waits_start_at);
+            .max(self.waits_start_at.max(self.hold_ended_at));
         if is_continuous {
             return waiting_since + FEED_TIMEOUT;
         }
@@ -559,8 +566,12 @@ impl Merger {
         let has_stalled = now - self.get_progress_time(input) >= FEED_TIMEOUT;
         match input.is_redundant {
             _ if self.is_superseded(input) || input.rank.is_none() => false,
-            // Only the owner knows when the hold ends.
-            true if self.is_on_hold => false,
+            // What arrived in a hold enters no turn.
+            true if self.is_on_hold
+                || (input.find_content_arrival()).is_some_and(|time| time < self.hold_ended_at) =>
+            {
+                false
+            }
             _ if self.is_continuous(input) => true,
             // Nothing shows where these fillers belong, nor the audio that follows them.
             _ if !input.is_delivering && input.find_content_arrival().is_none() => false,
@@ -669,7 +680,8 @@ impl Merger {
         {
             // A loss stands for any logged frame, but silence only for silence.
             let is_logged = frame.has_flag(CallerFrame::LOST)
-                || anchors.all(|anchor| anchor.index != input.position);
+                || anchors
+                    .all(|anchor| anchor.index != input.position || anchor.is_silence_for(input));
             self.inputs[index].has_unlogged_loss |= input.position >= self.content_end
                 && frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
             match is_logged {
@@ -983,6 +995,9 @@ impl Merger {
         let is_redundant = input.is_redundant;
         self.advance_successors(index);
         for (log_index, frame) in (first_index..).zip(frames) {
+            if self.is_on_hold && !frame.has_flag(CallerFrame::ON_HOLD) {
+                self.hold_ended_at = now;
+            }
             self.record_line_state(frame);
             let anchor = compute_digest(frame).map(|digest| Anchor {
                 digest,
@@ -1049,7 +1064,8 @@ impl Merger {
             self.record_match(index, skipped_count, anchor, effects);
             self.prefer_if_owner(index, true);
         } else if oldest.digest.is_none()
-            && (anchor.is_none() || oldest.frame.has_flag(CallerFrame::LOST))
+            && (anchor.is_none_or(|anchor| anchor.is_silence_for(input))
+                || oldest.frame.has_flag(CallerFrame::LOST))
             && (input.is_aligned() || input.is_redundant)
         {
             let is_loss = (oldest.frame).has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);

@@ -135,6 +135,10 @@ impl Merger {
     /// Resolves pending frames that the log has passed.
     pub(super) fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
         let input = &self.inputs[index];
+        if input.is_redundant && self.is_on_hold {
+            // The call has ended in the hold, so this is music or a conversation after a transfer.
+            return self.inputs[index].pending.clear();
+        }
         if !input.is_aligned() || input.position < input.min_late_position {
             self.inputs[index].position = self.estimate_late_position(input);
         } else {

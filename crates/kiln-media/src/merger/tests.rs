@@ -107,7 +107,9 @@ impl Harness {
                     b'!' => frame.flags = CallerFrame::LOST | CallerFrame::REVEALS_LOSS,
                     b'+' => (frame.flags, frame.audio[0]) = (CallerFrame::CONFIRMS_SILENCE, b'b'),
                     b'=' => frame.flags = CallerFrame::SUPPRESSED | CallerFrame::CONFIRMS_SILENCE,
+                    b'&' => (frame.audio[0], frame.audio[80]) = (b'b', b'c'),
                     b'~' => frame.flags = CallerFrame::ON_HOLD,
+                    b'#' => frame.keypad = symbol,
                     b'^' => frame.flags = CallerFrame::ON_HOLD | CallerFrame::SUPPRESSED,
                     b'0'..=b'9' => (frame.keypad, frame.audio[0]) = (symbol, b'k'),
                     _ => frame.audio[0] = symbol,
@@ -944,23 +946,64 @@ fn new_copys_audio_is_kept_after_a_takeover_while_the_feed_has_only_fillers() {
 }
 
 #[test]
-fn copys_audio_on_hold_is_late_while_the_owner_delivers_nothing() {
-    let mut harness = Harness::new(true);
-    harness.deliver(0, "a~");
-    harness.deliver(COPY, "abc");
-    harness.merger.set_delivering(0, false);
-    harness.wait(300);
-    harness.assert_log("a~", &[(2, "bc")]);
+fn copys_audio_on_hold_without_an_owner_is_late_only_if_the_hold_has_ended() {
+    for (text, expected_late) in [("cd", &[(1, "b")][..]), ("~", &[])] {
+        let mut harness = Harness::new(true);
+        harness.deliver(0, "a~");
+        harness.replace_owner();
+        harness.deliver(COPY, "abc");
+        harness.wait(600);
+        harness.deliver(SUCCESSOR, text);
+        harness.wait(900);
+        harness.assert_log(&format!("a~|{text}"), expected_late);
+    }
 }
 
 #[test]
-fn copys_audio_is_late_in_a_hold_that_the_owner_cannot_hear() {
+fn copys_audio_of_a_dial_is_logged_only_if_the_call_continues() {
+    for has_continued in [true, false] {
+        let mut harness = Harness::new(true);
+        harness.deliver(0, "a^");
+        harness.deliver(COPY, "abc");
+        harness.wait(900);
+        harness.deliver(0, "^");
+        match has_continued {
+            true => harness.deliver(0, "."),
+            false => harness.merger.close_line(),
+        }
+        harness.wait(900);
+        let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
+        assert_eq!(late, if has_continued { "bc" } else { "" });
+    }
+}
+
+#[test]
+fn key_in_silence_that_the_copy_lacks_does_not_stop_its_takeover() {
+    for is_copy_ahead in [false, true] {
+        let mut harness = Harness::new(true);
+        harness.deliver(0, "a");
+        harness.deliver(COPY, if is_copy_ahead { "a..." } else { "a" });
+        harness.deliver(0, ".#.");
+        harness.deliver(COPY, if is_copy_ahead { "b" } else { "...b" });
+        harness.wait(300);
+        harness.assert_log("a.#./b", &[]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a press matched an earlier one")]
+fn known_issue_repeated_key_of_a_copy_is_not_matched_with_a_press_that_it_lost() {
     let mut harness = Harness::new(true);
-    harness.deliver(0, "a^");
-    harness.deliver(COPY, "abc");
-    harness.deliver(0, "^^");
-    harness.wait(300);
-    harness.assert_log("a---", &[(4, "bc")]);
+    let silence = ".".repeat(60);
+    harness.deliver(0, &format!("a#{silence}"));
+    harness.deliver(COPY, &format!("a_{silence}#"));
+    harness.merger.set_delivering(0, false);
+    harness.wait(900);
+    assert_eq!(
+        harness.log.matches('#').count(),
+        2,
+        "a press matched an earlier one"
+    );
 }
 
 #[test]
@@ -1118,4 +1161,19 @@ fn mismatched_copys_audio_is_kept_while_the_feed_has_only_fillers() {
     }
     let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
     assert_eq!(late, "BC");
+}
+
+/// `&` is a frame whose first half is that of `b`, which the old owner has padded with silence.
+#[test]
+#[should_panic(expected = "the half frame is logged twice")]
+fn known_issue_padded_half_frame_matches_the_frame_of_a_copy() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a&d");
+    harness.wait(400);
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "d");
+    harness.deliver(0, "b");
+    harness.wait(2000);
+    assert!(harness.late.is_empty(), "the half frame is logged twice");
 }

@@ -236,3 +236,19 @@ fn rejected_handovers_of_a_drain_do_not_delay_the_failover() {
     let fewest = attempt_counts.filter(|count| *count > 0).min();
     assert!(fewest >= Some(5), "{fewest:?}");
 }
+
+#[test]
+#[should_panic(expected = "callers gave up on the starved gateways")]
+fn known_issue_calls_survive_gateways_that_lose_most_of_their_cpu() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.faults.extend((25..150).map(|index| Fault {
+        delay: Duration::from_millis(200 * index),
+        duration: Duration::from_micros(199_900),
+        ..build_fault(Action::Pause, &[0, 1, 2], 0, 0)
+    }));
+    let outcome = run_scenario(&scenario);
+    assert!(
+        !(outcome.format_trace()).any(|line| line.contains("SilenceTimeout")),
+        "callers gave up on the starved gateways"
+    );
+}

@@ -1,0 +1,11 @@
+# A key that the copy lacked stopped it from taking over
+
+**Found by** an independent test of the gateway's fixes, by a model.
+
+**Cause.** A silent frame with a key counted as audio, which the copy's silence could not pass.
+
+**Fix.** It passes a frame that has only a key.
+
+**Open.** Such a frame is identified by its key alone, so one press can match another: `known_issue_repeated_key_of_a_copy_is_not_matched_with_a_press_that_it_lost`.
+
+**Test.** `key_in_silence_that_the_copy_lacks_does_not_stop_its_takeover` in `kiln-media`.
