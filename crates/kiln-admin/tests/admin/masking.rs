@@ -44,3 +44,18 @@ fn only_an_administrator_hears_audio_that_was_logged_on_hold() {
         assert_eq!(is_audible, role == Role::Administrator, "{role:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a search shows the card's digits")]
+fn known_issue_search_masks_a_policy_label_that_the_caller_gave_as_a_card_number() {
+    let (fixture, admin) = create_admin(&[]);
+    crate::consent_call::ConsentCall::new(1, 5, 900)
+        .set_policy("4111111111")
+        .say_turns(&["my card number is 4111111111"])
+        .finish_call(&fixture, ActionStatus::Withdrawn);
+    let list = admin.search_calls(&CallQuery::default()).unwrap();
+    assert!(
+        list.calls[0].labels["policy"] == "[masked]",
+        "a search shows the card's digits"
+    );
+}
