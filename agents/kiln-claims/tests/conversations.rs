@@ -50,8 +50,7 @@ async fn only_a_yes_confirms_a_cancellation() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a question cancelled the payout")]
-async fn known_issue_yes_with_a_question_mark_confirms_no_cancellation() {
+async fn yes_with_a_question_mark_confirms_no_cancellation() {
     assert!(
         !is_cancellation_confirmed("Yes?").await,
         "a question cancelled the payout"

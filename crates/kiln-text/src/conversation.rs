@@ -172,6 +172,7 @@ impl Conversation {
 
     async fn answer_turn(&mut self, trigger: Trigger, text: &str) -> Result<()> {
         let transcript = text.trim_end_matches('?');
+        self.call.input.is_question = (transcript != text).then_some(true);
         self.events.push(Event::Caller(transcript.into()));
         let backchannels = &self.agent.get_prompts().word_lists.backchannels;
         if transcript
@@ -222,6 +223,7 @@ impl Conversation {
                 ..self.call.input.clone()
             };
             self.call.input.results.clear();
+            self.call.input.is_question = None;
             if trigger != Trigger::ActionResult {
                 self.call.input.heard.clear();
             }

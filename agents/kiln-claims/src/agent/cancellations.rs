@@ -7,7 +7,6 @@ use kiln_agent::spoken::spell_digits;
 use kiln_agent::{Action, Consent, Ending, HeardHistory, Trigger};
 
 use super::doubts::Doubt;
-use super::earlier_claims::objects_to_payout;
 use super::payout::{build_payout, is_cancellable};
 use super::read_back::follows_fixed_prompt;
 use super::state::{Payout, State, push_unique};
@@ -82,7 +81,8 @@ impl Step<'_> {
                 self.state.is_transfer_deferred,
             ) = (true, true);
         }
-        if is_answer && utterance.matches(Rule::CancellationAgreement) {
+        if is_answer && !self.input.is_question() && utterance.matches(Rule::CancellationAgreement)
+        {
             self.settle_proposed_cancellation(true, utterance);
             return true;
         }
@@ -135,19 +135,14 @@ impl Step<'_> {
     /// Returns the claim whose earlier approval the caller may have taken back, without an answer to the question about that.
     pub(super) fn find_contested_claim(&self) -> Option<&Claim> {
         let state = &*self.state;
-        let is_objection = |text| objects_to_payout(&Utterance::parse(text));
-        let has_open_doubt = || {
-            state.may_have_withdrawn
-                || state.is_payout_blocked
-                || (state.deferred_handover.as_ref()).is_some_and(|(_, text)| is_objection(text))
-                || (self.input.is_closing() && is_objection(&self.input.transcript))
-        };
+        let has_open_doubt = state.has_policy()
+            && (state.has_objected || state.may_have_withdrawn || state.is_payout_blocked);
         let (claim, _) = state.iter_payouts().find(|(claim, payout)| {
-            state.has_only_earlier_approval(claim, *payout)
+            claim.is_existing
+                && matches!(payout, Payout::Idle | Payout::Offered)
                 && is_cancellable(claim, *payout)
                 && !state.suspended_claim_ids.contains(&claim.claim_id)
-                && (state.unanswered_cancellations.contains(&claim.claim_id)
-                    || (state.has_policy() && has_open_doubt()))
+                && (has_open_doubt || state.unanswered_cancellations.contains(&claim.claim_id))
         })?;
         Some(claim)
     }
@@ -155,8 +150,15 @@ impl Step<'_> {
     /// Returns the unconfirmed refusal that keeps a waiting payout from being sent while the agent asks about
     /// its cancellation, or after the call has ended without an answer. A plan has one.
     pub(super) fn start_suspension(&mut self) -> Option<(Action, Consent)> {
-        let is_due = self.input.is_closing() || !self.state.proposed_cancellations.is_empty();
-        let claim = is_due.then(|| self.find_contested_claim())??;
+        let (state, claim) = (&*self.state, self.find_contested_claim()?);
+        // A plan that ends the call can have no request, and one would void this call's interrupted approval.
+        let is_due = (state.has_objected || !state.proposed_cancellations.is_empty())
+            && !state.needs_read_back()
+            && !matches!(self.closing, Closing::End(_))
+            && !state.reoffered_claim_ids.contains(&claim.claim_id);
+        if !is_due && !self.input.is_closing() {
+            return None;
+        }
         let (claim_id, suspension) = (claim.claim_id.clone(), build_payout(claim));
         self.state.suspended_claim_ids.push(claim_id);
         suspension

@@ -60,6 +60,24 @@ impl Step<'_> {
             .map_or(returned, |(claim, _)| claim.clone())
     }
 
+    /// Adds an earlier claim to this call's claims if a request or a refusal in `utterance` names it.
+    pub(super) fn load_named_earlier_claim(&mut self, utterance: &Utterance) {
+        let state = &mut *self.state;
+        let Some(current) = state.get_claim() else {
+            return;
+        };
+        let count_references = |claim: &Claim| count_shared_subjects(utterance, &claim.description);
+        if let Some(index) = (state.earlier_claims.iter())
+            .position(|(claim, _)| count_references(claim) > count_references(current))
+            && (state.payout == Payout::Offered
+                || utterance.matches_any(&[Rule::Payout, Rule::Status])
+                || objects_to_payout(utterance))
+        {
+            state.other_claims.push(state.earlier_claims.remove(index));
+            state.has_several_losses = true;
+        }
+    }
+
     /// Moves the payout's progress to the current claim, if that is one of the earlier claims.
     pub(super) fn adopt_earlier_claim(&mut self, claim_id: &str) {
         let claims = &mut self.state.earlier_claims;

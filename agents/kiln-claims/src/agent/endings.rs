@@ -223,6 +223,13 @@ impl Step<'_> {
                     .state
                     .has_only_earlier_approval(claim, self.state.payout),
             });
+        if let Some(claim_id) = is_objection
+            .then(|| self.find_named_claim(utterance))
+            .flatten()
+            && !self.is_refusal_stored
+        {
+            self.cancel_payout(&claim_id);
+        }
         if !keeps_approval {
             self.cancel_current_payout();
         }

@@ -345,6 +345,11 @@ impl Step<'_> {
             self.actions
                 .extend(self.build_notes(NoteKind::Request, &text));
         }
+        if status == ActionStatus::Refused
+            && (self.state.find_claim(&claim_id)).is_some_and(|(claim, _)| claim.is_existing)
+        {
+            push_unique(&mut self.state.suspended_claim_ids, claim_id);
+        }
         self.is_refusal_stored |= is_current && status == ActionStatus::Refused;
         let is_offer_due = matches!(status, ActionStatus::Refused | ActionStatus::Duplicate)
             && std::mem::take(&mut self.state.is_offer_due);

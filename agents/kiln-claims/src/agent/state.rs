@@ -57,7 +57,7 @@ pub struct State {
     /// This call's claims other than the current one.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) other_claims: Vec<(Claim, Payout)>,
-    /// The policy's unpaid claims from earlier calls, which this call can only cancel.
+    /// The policy's unpaid claims from earlier calls, which the caller has not named.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) earlier_claims: Vec<(Claim, Payout)>,
     /// A turn may have taken back an earlier call's approval, and the agent has yet to ask.
@@ -87,7 +87,10 @@ pub struct State {
     /// The ids of the claims whose earlier approval is in question, until the caller has answered. They outlast a transfer or a goodbye.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) unanswered_cancellations: Vec<String>,
-    /// The ids of the claims for which the platform has an unconfirmed refusal.
+    /// A turn had the words of an objection, so no earlier call's payout may be sent without an operator.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_objected: bool,
+    /// The ids of the claims for which the platform has a refusal from this call, confirmed or not.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) suspended_claim_ids: Vec<String>,
     /// The ids of the earlier calls' claims whose offer this call has read.

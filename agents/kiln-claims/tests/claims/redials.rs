@@ -445,3 +445,58 @@ fn known_issue_hang_up_before_the_policy_lookup_suspends_the_earlier_payout() {
         "a contested payout has no refusal"
     );
 }
+
+fn start_redial_with_two_claims() -> (Conversation, String) {
+    let call = Conversation::new().play_turns(&[POLICY_WORDS, LOSS, "my bike was stolen", "yes"]);
+    let bike_claim_id = call.plan.labels["claim"].clone();
+    (call.redial().open_claim(), bike_claim_id)
+}
+
+#[test]
+fn request_on_a_redial_selects_the_earlier_claim_that_it_names() {
+    for text in [
+        "i would like the payout for the bike",
+        "i want the payout for the theft",
+    ] {
+        let (call, claim_id) = start_redial_with_two_claims();
+        assert_eq!(
+            call.play_turns(&[text]).plan.labels["claim"],
+            claim_id,
+            "{text}"
+        );
+    }
+    let mut call = start_redial_with_two_claims().0.hear_offer();
+    call.queue_result(ActionStatus::Withdrawn, String::new());
+    call.say_turn("i meant the bike");
+    assert!(!call.is_offering());
+}
+
+#[test]
+fn refusal_on_a_redial_cancels_the_earlier_claim_that_it_names() {
+    for text in ["cancel the bike claim", "cancel the payment for the bike"] {
+        let (call, claim_id) = start_redial_with_two_claims();
+        assert_eq!(
+            call.play_turns(&[text, "yes"]).cancelled_keys,
+            [claim_id],
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn any_possible_objection_suspends_the_earlier_payout() {
+    let start_call = || start_redial(Conversation::new().caller_number).0;
+    let mut call = start_call().open_claim();
+    call.input.has_gap = true;
+    call.say_turn("cancel the payment");
+    assert_eq!(call.suspended_keys.len(), 1);
+
+    let call = start_call().play_turns(&[POLICY_WORDS, "this is my mother's policy"]);
+    assert_eq!(close_line(call).suspended_keys.len(), 1);
+
+    let mut call = start_call().open_claim().hear_offer();
+    call.queue_result(ActionStatus::Withdrawn, String::new());
+    (call.input.is_closing, call.input.has_gap) = (Some(true), true);
+    call.run_step(Trigger::ActionResult, "my account is closed");
+    assert_eq!(call.suspended_keys.len(), 1);
+}
