@@ -330,7 +330,9 @@ fn one_press_is_one_digit() {
 
 #[test]
 fn every_sample_keeps_its_position_for_any_packet_time_loss_and_reordering() {
-    for seed in 0..300 {
+    for (seed, (start_line, wait_ms)) in
+        (0..300).flat_map(|seed| LINE_STATES.map(|state| (seed, state)))
+    {
         let mut rng = SmallRng::seed_from_u64(seed);
         let packet_size = 80 * rng.random_range(1..=6);
         let (first_sequence, first_timestamp): (u16, u32) = rng.random();
@@ -346,7 +348,7 @@ fn every_sample_keeps_its_position_for_any_packet_time_loss_and_reordering() {
         {
             pair.reverse();
         }
-        let mut line = Line::new();
+        let mut line = start_line();
         for &index in &indexes {
             for _ in 0..rng.random_range(1..=2) {
                 let timestamp = first_timestamp.wrapping_add((index * packet_size) as u32);
@@ -358,7 +360,7 @@ fn every_sample_keeps_its_position_for_any_packet_time_loss_and_reordering() {
                 );
             }
         }
-        line.advance_ms(40);
+        line.advance_ms(wait_ms);
         for index in (0..60).filter(|index| !indexes.contains(index)) {
             expected[index * packet_size..][..packet_size].fill(0xFF);
         }
@@ -720,6 +722,12 @@ fn unpaced_or_jumping_stream_adds_a_bounded_number_of_frames() {
 
 #[test]
 fn loss_and_delay_around_a_press_do_not_lengthen_the_log() {
+    for (start_line, _) in LINE_STATES {
+        check_loss_and_delay_around_press(start_line);
+    }
+}
+
+fn check_loss_and_delay_around_press(start_line: StartLine) {
     for (has_audio_in_press, first_index, lost_count, delay_ms) in (55..75).flat_map(|index| {
         [
             (true, index, 0, 180),
@@ -729,7 +737,7 @@ fn loss_and_delay_around_a_press_do_not_lengthen_the_log() {
             (false, index, 3, 180),
         ]
     }) {
-        let (mut line, mut sequence) = (Line::new(), 0);
+        let (mut line, mut sequence) = (start_line(), 0);
         for index in 0..90u16 {
             let is_lost = (first_index..first_index + lost_count).contains(&index);
             let is_in_press = (60..67).contains(&index);
@@ -1053,6 +1061,10 @@ fn reorder_timeout_grows_after_a_late_packet() {
     assert_eq!(send_late_packets(Line::new())[10..], "a".repeat(40));
 }
 
+type StartLine = fn() -> Line;
+/// A line after and before its first losses, each with its longest wait in milliseconds.
+const LINE_STATES: [(StartLine, u64); 2] = [(Line::new, 40), (start_line_without_losses, 200)];
+
 fn start_line_without_losses() -> Line {
     let mut line = Line::new();
     line.receiver.reorder_buffer = ReorderBuffer::default();
@@ -1195,4 +1207,15 @@ fn known_issue_stall_in_speech_is_a_loss_for_over_15_s_after_a_move() {
         !line.take_summary().contains('.'),
         "the adopter logged the stall as silence"
     );
+}
+
+#[test]
+fn key_after_a_loss_is_logged_without_the_extended_wait() {
+    let mut line = start_line_without_losses();
+    line.send_audio(0, 0, 'a');
+    line.send_audio(2, 2, 'c');
+    line.send_packet(EVENT, 3, 3 * 160, &build_event(b'5', 0));
+    line.advance_ms(20);
+    assert_eq!(line.take_summary(), "a_c");
+    assert_eq!(line.take_keys(), "5");
 }
