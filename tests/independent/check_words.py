@@ -100,7 +100,10 @@ def check_late_words(call: Call, history: History) -> Iterator[str]:
 def has_heard_request(call: Call, word: SpokenWord) -> bool:
     """Return whether, after `word`, the caller heard of a loss, or its question again."""
     played = (f.word for f in call.played if f.latest_us > call.sent[word.first_frame].sent_us)
-    text = " ".join(frame.text for frame in played if frame.position == frame.length - 1).lower()
+    heard = [frame for frame in played if frame.position == frame.length - 1]
+    # A takeover may put a filler inside a reply, which then resumes with its last word.
+    replies = {(f.turn, f.step, f.word_index): f for f in heard if f.kind == REPLY}
+    text = "\n".join(" ".join(f.text for f in words) for words in (heard, replies.values())).lower()
     phrases = [*LOSS_NOTICES, QUESTIONS.get(word.intent)]
     if word.intent in WITHDRAWAL_INTENTS and word.text != "account":
         # The rest of the turn had the effect that the caller meant, and `word` gave no reason.
