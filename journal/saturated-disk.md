@@ -32,6 +32,11 @@ A replica now reports syncs that grow from one to the next, which a stall or a f
 | Uploads back off and stop admission; an omission resumes sooner | 2 | 5,329 | 6,890 | 670 |
 | That, and growing syncs start the omission | 0 | 1,305 | 1,512 | 674 |
 
+An independent test, by a model, showed that this version blamed the calls for unrelated delays. Two short rises in latency omitted a minute of the agent's audio, and
+three stalls stopped admission for 30 s. An omission now starts at 0.5 s and grows only if the audio's return slows replies at once. Admission stops only after three
+attempts to upload have each saturated the disk within 3 s, with no saturation between them. The tests are
+`agent_audio_is_logged_again_soon_after_each_short_rise_in_sync_latency` and `stalls_that_uploads_do_not_cause_do_not_stop_admission`.
+
 **Open.** Replies are late until the backlog of the first second has cleared, and at each attempt to upload. Nothing was measured at 40,000 calls.
 
 **Cost.** Recordings lack the agent's channel until a minute after the saturation. A loaded replica's backlog shrinks more slowly, and uploads and

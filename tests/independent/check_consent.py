@@ -43,6 +43,15 @@ def list_amount_frames(action: Action) -> list[int]:
     ]
 
 
+def list_short_request_frames(call: Call) -> list[int]:
+    """Return when each "That's not done yet" played. Only a key answers the request after it."""
+    return [
+        call.count_frames_by(frame.earliest_us)
+        for frame in call.played
+        if (frame.word.text, frame.word.position + 1) == ("done", frame.word.length)
+    ]
+
+
 def find_announcement_end(call: Call, first_frame: int) -> int:
     """Return 0 unless the first reply after `first_frame` announces the payment."""
     start_us = call.sent[first_frame - 1].sent_us
@@ -56,19 +65,16 @@ def find_announcement_end(call: Call, first_frame: int) -> int:
 
 def find_approval(action: Action, frame_count: int) -> Approval | None:
     """Return the last approval that began in the first `frame_count` frames."""
-    call = action.call
-    # A request that follows "That's not done yet" need not repeat the amount.
-    request_frames = list_amount_frames(action) + [
-        call.count_frames_by(frame.earliest_us)
-        for frame in call.played
-        if frame.word.text == "done"
-    ]
+    call, amount_frames = action.call, list_amount_frames(action)
     turns: list[SpokenWord] = []
     follows_approval = False
     for word in call.words:
         if word.first_frame >= frame_count or not word.starts_turn:
             continue
         if word.intent == "approval":
+            request_frames = amount_frames + (
+                list_short_request_frames(call) if word.is_typed else []
+            )
             # Another "yes" that answers no new request belongs to the same approval.
             is_repeat = follows_approval and not any(
                 turns[-1].first_frame < frame <= word.first_frame for frame in request_frames
@@ -123,7 +129,10 @@ def check_release(action: Action, logged_frame_count: int, history: History) -> 
     if not any(frame <= approval.first_word.first_frame for frame in amount_frames):
         yield "the caller had not heard the amount when the approval began"
     # An answer to a repeated request replaces the approval, even after its hold.
-    is_asked_again = any(approval.hold_end_frame < frame < release_frame for frame in amount_frames)
+    request_frames = amount_frames + list_short_request_frames(call)
+    is_asked_again = any(
+        approval.hold_end_frame < frame < release_frame for frame in request_frames
+    )
     end_frame = release_frame if is_asked_again and not call.suppressed_frames else 0
     yield from check_hold_words(call, approval, max(end_frame, approval.hold_end_frame), history)
     yield from check_hold_loss(call, approval)

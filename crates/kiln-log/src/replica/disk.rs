@@ -23,7 +23,7 @@ const OVERLOAD_HOLD: Duration = Duration::from_secs(4);
 /// or a fixed latency does not lengthen one sync after another.
 const MIN_GROWING_SYNC: Duration = Duration::from_millis(50);
 const SYNC_GROWTH_FACTOR: f64 = 1.3;
-/// How long that finding is reported.
+/// How long that finding is reported, unless a sync is quick.
 const FALLING_BEHIND_HOLD: Duration = Duration::from_secs(2);
 
 /// The lowest segments that any call needs.
@@ -159,6 +159,9 @@ impl Disk {
         self.sync_started_at =
             (entries.synced_position() < entries.appended_position()).then_some(now);
         let [first, _, last] = self.sync_durations;
+        if last < MIN_GROWING_SYNC {
+            self.falling_behind_until = now;
+        }
         if first >= MIN_GROWING_SYNC
             && self.sync_durations.is_sorted()
             && last >= first.mul_f64(SYNC_GROWTH_FACTOR)

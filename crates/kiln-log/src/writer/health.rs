@@ -21,14 +21,11 @@ const SATURATED: Threshold = Threshold {
     window: Duration::from_secs(3),
     hold: Duration::from_secs(60),
 };
-/// The same soon after that hold has ended, when the agent's audio is the likely cause.
-const SATURATED_AGAIN: Threshold = Threshold {
-    latency: SLOW.latency,
-    window: STRAINED.window,
-    hold: SATURATED.hold,
-};
-/// An early finding may be wrong, so it costs less of the agent's audio.
-const FIRST_SATURATION_HOLD: Duration = Duration::from_secs(2);
+/// A replica's own finding comes early and may be wrong, so it costs little of the agent's audio.
+const MIN_SATURATION_HOLD: Duration = Duration::from_millis(500);
+/// Slow replies this soon after that audio returns are attributed to it, and multiply the hold.
+const RELAPSE_WINDOW: Duration = Duration::from_millis(1500);
+const RELAPSE_HOLD_FACTOR: u32 = 3;
 /// How long a replica counts as lagging after it rejected a large share of a batch.
 const LAG_STATE_DURATION: Duration = Duration::from_millis(250);
 
@@ -69,6 +66,9 @@ pub(super) struct Health {
     strained: ThresholdState,
     slow: ThresholdState,
     saturated: ThresholdState,
+    /// The end and the length of the latest omission of the agent's audio.
+    omitted_until: Timestamp,
+    omission_hold: Duration,
     lagging_until: Timestamp,
 }
 
@@ -87,10 +87,13 @@ impl Health {
         self.slow.record_latency(latency, &SLOW, now);
         // Omitting audio helps only if the calls' own load causes the delay.
         let own_latency = latency * u32::from(is_overloaded);
-        if is_just_after(self.saturated.exceeded_until, now) {
-            (self.saturated).record_latency(latency, &SATURATED_AGAIN, now);
-        } else {
-            self.saturated.record_latency(own_latency, &SATURATED, now);
+        self.saturated.record_latency(own_latency, &SATURATED, now);
+        if self.saturated.exceeded_until > self.omitted_until {
+            (self.omitted_until, self.omission_hold) =
+                (self.saturated.exceeded_until, SATURATED.hold);
+        }
+        if latency > SLOW.latency && self.is_strained(now) && self.is_in_relapse_window(now) {
+            self.record_falling_behind(now);
         }
         if gap_count > 1 + run_count / 8 {
             self.lagging_until = now + LAG_STATE_DURATION;
@@ -99,11 +102,18 @@ impl Health {
 
     /// Acts on the replica's own finding, which comes before a backlog has built up.
     pub fn record_falling_behind(&mut self, now: Timestamp) {
-        let hold_end = &mut self.saturated.exceeded_until;
-        *hold_end = match is_just_after(*hold_end, now) {
-            true => now + SATURATED.hold,
-            false => (now + FIRST_SATURATION_HOLD).max(*hold_end),
-        };
+        if self.is_in_relapse_window(now) {
+            self.omission_hold = SATURATED.hold.min(self.omission_hold * RELAPSE_HOLD_FACTOR);
+            self.omitted_until = now + self.omission_hold;
+        } else if !self.is_saturated(now) {
+            self.omission_hold = MIN_SATURATION_HOLD;
+        }
+        self.omitted_until = self.omitted_until.max(now + MIN_SATURATION_HOLD);
+    }
+
+    fn is_in_relapse_window(&self, now: Timestamp) -> bool {
+        !self.omission_hold.is_zero()
+            && (self.omitted_until..self.omitted_until + RELAPSE_WINDOW).contains(&now)
     }
 
     pub fn is_slow(&self, now: Timestamp) -> bool {
@@ -111,7 +121,7 @@ impl Health {
     }
 
     pub fn is_saturated(&self, now: Timestamp) -> bool {
-        now < self.saturated.exceeded_until
+        now < self.omitted_until
     }
 
     pub fn is_strained(&self, now: Timestamp) -> bool {
@@ -122,8 +132,4 @@ impl Health {
     pub fn is_lagging(&self, now: Timestamp) -> bool {
         now < self.lagging_until
     }
-}
-
-fn is_just_after(hold_end: Timestamp, now: Timestamp) -> bool {
-    hold_end > Timestamp::ZERO && (hold_end..hold_end + SATURATED.window * 2).contains(&now)
 }

@@ -157,13 +157,13 @@ fn uploads_that_saturate_the_disk_are_suspended_and_new_calls_are_refused() {
         counts.map(|count| f64::from(count) / f64::from(duration_s * 50))
     };
     let stall_per_upload = Duration::from_secs(2);
-    run_with_stalls(stall_per_upload, 20);
+    run_with_stalls(stall_per_upload, 45);
     let [late_share, admitting_share] = run_with_stalls(stall_per_upload, 180);
     assert!(late_share < 0.1, "late_share {late_share}");
     assert_eq!(admitting_share, 0.0);
     run_with_stalls(Duration::ZERO, 60);
     assert_eq!(run_with_stalls(Duration::ZERO, 5), [0.0, 1.0]);
-    assert!(count_archived_frames(&cluster) >= 260 * 50);
+    assert!(count_archived_frames(&cluster) >= 285 * 50);
 }
 
 #[test]
@@ -197,6 +197,60 @@ fn fixed_sync_latency_and_stalls_omit_no_agent_audio_of_many_calls() {
         cluster.writers[&owner.0].statistics().omitted_agent_frames,
         0
     );
+}
+
+/// Appends frames while each sync takes the next of `durations_ms`. Returns the lowest call limit at the end.
+fn stream_with_sync_durations(cluster: &mut Cluster, owner: Owner, durations_ms: &[u64]) -> u32 {
+    cluster.sync_probabilities = [0.0; 3];
+    for &sync_ms in durations_ms {
+        for elapsed_ms in (0..sync_ms).step_by(20) {
+            if cluster.now.as_micros() % 240_000 < 20_000 {
+                record_load_samples(
+                    cluster,
+                    LoopSample::default(),
+                    Duration::from_millis(elapsed_ms),
+                );
+            }
+            cluster.append_entry(owner, EntryKind::Frame).unwrap();
+            cluster.run_for(20);
+        }
+        (0..3).for_each(|slot| while cluster.disks[slot].complete_write() {});
+    }
+    let limits = cluster.get_replica(0).list_call_limits();
+    limits.map(|(_, limit)| limit).fold(u32::MAX, u32::min)
+}
+
+fn start_many_calls() -> (Cluster, Owner) {
+    let mut cluster = Cluster::start_with_disks(3, kiln_store::MemoryDisk::default);
+    let (owner, _) = cluster.start_call(100);
+    (0..70).for_each(|_| _ = cluster.open_call(WRITERS[1]));
+    (cluster, owner)
+}
+
+#[test]
+fn agent_audio_is_logged_again_soon_after_each_short_rise_in_sync_latency() {
+    let (mut cluster, owner) = start_many_calls();
+    let count_omitted =
+        |cluster: &Cluster| cluster.writers[&owner.0].statistics().omitted_agent_frames;
+    for _ in 0..4 {
+        stream_with_sync_durations(&mut cluster, owner, &[60, 80, 120, 160, 200]);
+        stream_with_sync_durations(&mut cluster, owner, &[20; 50]);
+        let omitted_count = count_omitted(&cluster);
+        stream_with_sync_durations(&mut cluster, owner, &[20; 250]);
+        assert_eq!(count_omitted(&cluster), omitted_count);
+    }
+}
+
+#[test]
+fn stalls_that_uploads_do_not_cause_do_not_stop_admission() {
+    for interval_s in [4, 5, 7, 9] {
+        let (mut cluster, owner) = start_many_calls();
+        for _ in 0..10 {
+            stream_with_sync_durations(&mut cluster, owner, &[2000]);
+            let limit = stream_with_sync_durations(&mut cluster, owner, &vec![20; interval_s * 50]);
+            assert!(limit > 71, "interval_s {interval_s}, limit {limit}");
+        }
+    }
 }
 
 #[test]
