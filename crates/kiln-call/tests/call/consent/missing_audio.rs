@@ -450,3 +450,20 @@ fn known_issue_approval_is_paid_on_a_line_with_frequent_short_losses() {
     }
     assert!(session.is_payout_released(), "the approval was not paid");
 }
+
+/// Each change could hide a withdrawal too.
+#[test]
+#[should_panic(expected = "the approval was not paid")]
+fn known_issue_approval_is_paid_although_the_gateway_changes_in_every_hold() {
+    let mut session = start_after_key_request();
+    for _ in 0..3 {
+        session.send_frame(Silence, 0, b'1');
+        session.send_silence(2_000);
+        session.host.replace_gateway();
+        let start = session.get_time();
+        session.wait_until(|session| {
+            session.is_payout_released() || session.get_heard_text(start).ends_with("press 1.")
+        });
+    }
+    assert!(session.is_payout_released(), "the approval was not paid");
+}
