@@ -36,6 +36,7 @@ An independent test, by a model, showed that this version blamed the calls for u
 three stalls stopped admission for 30 s. An omission now starts at 0.5 s and grows only if the audio's return slows replies at once. Admission stops only after three
 attempts to upload have each saturated the disk within 3 s, with no saturation between them. The tests are
 `agent_audio_is_logged_again_soon_after_each_short_rise_in_sync_latency` and `stalls_that_uploads_do_not_cause_do_not_stop_admission`.
+That gave back part of the gain: one run of the table's case dropped none, at a p90 of 2,675 ms and a worst window of 5,329 ms.
 
 **Open.** Replies are late until the backlog of the first second has cleared, and at each attempt to upload. Nothing was measured at 40,000 calls.
 
