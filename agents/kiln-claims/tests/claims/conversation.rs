@@ -98,6 +98,11 @@ impl Conversation {
 
     /// Answers "yes" if the agent asks whether to cancel a payout.
     pub fn confirm_cancellation(self) -> Self {
+        assert!(
+            !self.is_asking_to_cancel() || !self.suspended_keys.is_empty(),
+            "{:#?}",
+            self.replies
+        );
         let turn_count = usize::from(self.is_asking_to_cancel());
         self.play_turns(&["yes"][..turn_count])
     }

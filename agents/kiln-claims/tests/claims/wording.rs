@@ -176,12 +176,12 @@ fn turns_have_no_unintended_consequence() {
 
 #[test]
 fn few_turns_cost_a_needless_question() {
-    for corpora in CORPORA.chunks(5) {
+    for (corpora, max_count) in CORPORA.chunks(5).zip([50, 45]) {
         let turns = Vec::from_iter(parse_turns(corpora).filter(|(label, text)| {
             !text.starts_with(KNOWN_ISSUE_PREFIX)
                 && judge_turn(label, text) == Outcome::NeedlessQuestion
         }));
-        assert!(turns.len() <= 50, "{}: {turns:#?}", turns.len());
+        assert!(turns.len() <= max_count, "{}: {turns:#?}", turns.len());
     }
 }
 
