@@ -62,7 +62,17 @@ impl Anchor {
 
     /// The carrier sends a frame to one primary source only, so two of those never match.
     fn matches_frame(&self, input: &Input, digest: Option<u64>) -> bool {
-        Some(self.digest) == digest && (self.is_redundant || input.is_redundant)
+        Some(self.digest) == digest
+            && (self.is_redundant || input.is_redundant)
+            && !self.is_key_before_stream(input)
+    }
+
+    /// Presses of one key look alike, but a primary source has none from before its start.
+    fn is_key_before_stream(&self, input: &Input) -> bool {
+        let (source_count, log_count) = input.start;
+        !input.is_redundant
+            && self.digest == u64::from(self.keypad)
+            && self.index + source_count < log_count
     }
 }
 

@@ -92,8 +92,9 @@ impl Merger {
     pub(super) fn skip_logged_audio(&mut self, index: usize) {
         let input = &mut self.inputs[index];
         let skipped = (self.anchors.iter()).filter(|anchor| {
-            anchor.index >= input.cursor && (anchor.is_redundant || input.is_redundant)
+            anchor.index >= input.cursor && anchor.matches_frame(input, Some(anchor.digest))
         });
+        let skipped = Vec::from_iter(skipped.copied());
         input.skipped_audio.anchors.extend(skipped);
         input.skipped_audio.mismatch_count = 0;
     }

@@ -1149,6 +1149,20 @@ fn losses_of_a_copy_do_not_split_the_audio_of_a_delayed_feed() {
 }
 
 #[test]
+fn first_key_of_a_new_owner_is_not_an_earlier_press_of_that_key() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a#.");
+    harness.wait(300);
+    harness.wait(300);
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, ".");
+    harness.deliver(SUCCESSOR, "#");
+    harness.wait(300);
+    harness.assert_log("a/#./#", &[]);
+}
+
+#[test]
 fn mismatched_copys_audio_is_kept_while_the_feed_has_only_fillers() {
     let mut harness = Harness::new(true);
     harness.deliver(0, "a");
