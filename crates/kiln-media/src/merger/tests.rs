@@ -972,8 +972,10 @@ fn copys_audio_of_a_dial_is_logged_only_if_the_call_continues() {
             false => harness.merger.close_line(),
         }
         harness.wait(900);
-        let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
-        assert_eq!(late, if has_continued { "bc" } else { "" });
+        match has_continued {
+            true => harness.assert_log("a--.", &[(4, "bc")]),
+            false => harness.assert_log("a--", &[]),
+        }
     }
 }
 

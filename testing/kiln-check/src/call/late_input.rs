@@ -29,7 +29,13 @@ impl CallCheck<'_> {
             Some(Exemption::WordsInLateTranscripts)
         } else {
             let next_question = (self.iter_runs_after(frames.end))
-                .filter(|run| self.iter_steps().any(|step| is_last_word(run, step)))
+                .filter(|run| {
+                    // A reply from before the late transcript counts only if it was heard to its end.
+                    self.iter_record_kinds().enumerate().any(|(index, kind)| {
+                        matches!(kind, Kind::StepCommitted(step) if is_last_word(run, step)
+                            || index > record_index && is_part_of_step(run, step))
+                    })
+                })
                 .find_map(|run| self.find_question(run));
             (next_question != Some(Question::AnythingElse)
                 && !self.has_continued_after(record_index))
@@ -47,11 +53,14 @@ impl CallCheck<'_> {
             .find_map(|run| self.find_question(run))
             .or(Some(Question::PolicyNumber))
             .filter(|question| *question != Question::AnythingElse);
-        let is_withdrawn_approval = self.observation.decisions.windows(2).any(|pair| {
-            (pair[0].is_approval && pair[0].first_frame <= frames.start)
-                && (!pair[1].is_approval && frames.end <= pair[1].first_frame)
-        }) && (self.observation.spoken_words.iter())
-            .all(|word| word.frames != frames || APPROVAL_WORDS.contains(&word.text.as_str()));
+        let is_approving = self.observation.key_presses.contains(&(frames.start, b'1'))
+            || (self.observation.spoken_words.iter())
+                .any(|word| word.frames == frames && APPROVAL_WORDS.contains(&word.text.as_str()));
+        let is_withdrawn_approval = is_approving
+            && self.observation.decisions.windows(2).any(|pair| {
+                (pair[0].is_approval && pair[0].first_frame <= frames.start)
+                    && (!pair[1].is_approval && frames.end <= pair[1].first_frame)
+            });
         let is_refusal = answered_question == Some(Question::Approval)
             && (self.observation.decisions.iter())
                 .rfind(|decision| decision.first_frame <= frames.start)

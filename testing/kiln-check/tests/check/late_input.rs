@@ -153,3 +153,34 @@ fn effective_withdrawal_excuses_only_its_own_late_words() {
         );
     }
 }
+
+#[test]
+fn effective_withdrawal_excuses_only_the_approval_that_it_withdraws() {
+    for (text, expected_count) in [("yes", 0), ("1", 0), ("closed", 1), ("0", 1)] {
+        let mut history = History::new(Transport::Carrier);
+        match text.as_bytes() {
+            [key] => history.key_presses.push((*key, 810)),
+            _ => history.spoken_words.push((text, 810, WordKind::Speech)),
+        }
+        history.withdrawal_frame = Some(860);
+        add_late_input(&mut history, text, "It has not been paid.");
+        history.prepare_observation = |observation| observation.record_turn_start(950);
+        assert_eq!(
+            history.build_report().violations.counts[&WordsLost],
+            expected_count,
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn truncated_question_after_a_late_transcript_still_ignores_it() {
+    assert_key_on(Transport::Carrier, Some(WordsLost), |history| {
+        history.spoken_words.push(("late", 810, WordKind::Speech));
+        add_late_input(history, "late", "Is there anything");
+        if let Some(Kind::StepCommitted(step)) = &mut history.records.last_mut().unwrap().kind {
+            step.reply += " else?";
+        }
+        history.prepare_observation = |observation| observation.record_turn_start(850);
+    });
+}

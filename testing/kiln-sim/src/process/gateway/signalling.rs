@@ -7,14 +7,13 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kiln_gateway::core::*;
-use kiln_protocol::Timestamp;
 use kiln_protocol::record::CloseReason;
 use rand::Rng;
 use tokio::sync::mpsc;
 
+use crate::Protocol;
 use crate::carrier::network::{LATENCY, Leg, Reply, Request};
 use crate::process::Context;
-use crate::{Action, NodeKind, Protocol};
 
 const CARRIER_ADDRESS: SocketAddr =
     SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 100)), 4000);
@@ -92,8 +91,6 @@ pub(super) struct Signalling {
     /// A stream outlives its session, until the closing handshake ends.
     sockets: BTreeMap<LegId, Socket>,
     replies: Rc<RefCell<Vec<(Leg, Reply)>>>,
-    /// When each probe that did not reach the carrier times out.
-    lost_probes: VecDeque<(Timestamp, LegId)>,
 }
 
 impl Signalling {
@@ -104,7 +101,6 @@ impl Signalling {
             sessions: BTreeMap::new(),
             sockets: BTreeMap::new(),
             replies: Rc::default(),
-            lost_probes: VecDeque::new(),
         }
     }
 
@@ -269,12 +265,6 @@ impl Signalling {
 
     /// Handles the invitations and the calls' events, and sends the replies.
     pub fn handle_events(&mut self, context: &mut Context, gateway: &mut Gateway) {
-        while let Some((_, id)) = self
-            .lost_probes
-            .pop_front_if(|(time, _)| *time <= context.now)
-        {
-            gateway.handle_command(context.now, id, Command::RecordProbe { is_answered: false });
-        }
         while let Some(invitation) = gateway.poll_invitation() {
             // Each of this carrier's attempts is a call of its own.
             if invitation.is_duplicate_check {
@@ -351,19 +341,9 @@ impl Signalling {
                 self.attach_media(context, gateway, socket.leg);
             }
             (LegEvent::OwnershipChanged(None), _) => session.sequence = session.sequence.min(1),
+            // `PartitionCarrier` stops no request inside a dialog.
             (LegEvent::ProbeRequested, _) => {
-                let node = NodeKind::Gateway(self.zone);
-                if context
-                    .environment
-                    .faults
-                    .has_fault(node, Action::PartitionCarrier)
-                {
-                    self.lost_probes
-                        .push_back((context.now + CARRIER_PROBE_TIMEOUT, id));
-                } else {
-                    let command = Command::RecordProbe { is_answered: true };
-                    gateway.handle_command(context.now, id, command);
-                }
+                gateway.handle_command(context.now, id, Command::RecordProbe { is_answered: true })
             }
             (LegEvent::TransferRequested(reason), _) => {
                 gateway.handle_command(context.now, id, Command::Close(reason))
