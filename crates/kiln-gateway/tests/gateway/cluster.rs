@@ -116,7 +116,9 @@ impl Cluster {
                 zone: self.zone,
                 ..Default::default()
             },
-            listen: Some(([127, 0, 0, 1], 0).into()),
+            // A finished test's gateway keeps reconnecting to its controller's port, so the carriers'
+            // listeners on 127.0.0.1 must not share this IP address.
+            listen: Some(([127, 0, 76, 1], 0).into()),
             cluster: ClusterAccess {
                 seeds: self.seeds.clone(),
                 id: Some(self.id.clone()),

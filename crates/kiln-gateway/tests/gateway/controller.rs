@@ -265,6 +265,7 @@ impl ControllerState {
             acknowledged_count: resume.acknowledged_count(),
             played: Default::default(),
         };
+        let is_unheard = self.links.0[route.client_index as usize].name == self.unheard_gateway;
         match (request, &mut self.paths) {
             (Request::Open(_), _) if self.is_full => return Err(RefusalReason::Overloaded),
             (request @ Request::Open(_), _) if self.is_open_delayed => {
@@ -290,7 +291,7 @@ impl ControllerState {
             {
                 return Err(RefusalReason::UnknownCall);
             }
-            (Request::Resume(_), _) if self.is_log_stalled => {
+            (Request::Resume(_), _) if self.is_log_stalled || is_unheard => {
                 return Err(RefusalReason::Unavailable);
             }
             (Request::Resume(resume), _) if self.close_reason.is_some() && resume.leg.is_none() => {

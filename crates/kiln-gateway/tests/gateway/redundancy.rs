@@ -12,7 +12,7 @@ use crate::sip::start_call;
 use crate::sip_carrier::{
     Carrier, build_rtp_packet, find_line, parse_media_address, parse_sequence,
 };
-use crate::twilio::{Twilio, VOICE_FORM, extract_text};
+use crate::twilio::{Twilio, extract_text};
 
 const TWILIO: Twilio = Twilio {
     certificate: None,
@@ -183,7 +183,7 @@ fn redundant_stream_goes_to_another_gateway_and_is_restored() {
     let api = MockApi::start(&mut cluster);
     cluster.settings.twilio.redundant_stream = true;
     let gateways = [(); 2].map(|()| cluster.start_gateway());
-    let twiml = TWILIO.post_form(&gateways[1], "/twilio/voice", VOICE_FORM);
+    let twiml = TWILIO.post_voice_webhook(&gateways[1], "/twilio/voice");
     let (start, connect) = twiml.split_once("</Start>").unwrap();
     let copy_url = extract_text(start, "url=\"", '"');
     assert!(copy_url.contains(&gateways[0].name), "{copy_url}");

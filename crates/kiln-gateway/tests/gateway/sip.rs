@@ -32,8 +32,17 @@ pub fn start_call(cluster: &Cluster, gateway: &Gateway) -> (Carrier, String) {
 /// Sends the silent packet that shows the failed call to be still on `gateway`.
 pub fn receive_apology(gateway: &Gateway, carrier: &Carrier, answer: &str) {
     wait_until(|| gateway.node.get_status().counters["carrier_calls_stalled"] == 1);
+    // The silence during a stall fills the receive buffer, which would then drop the apology.
+    carrier.discard_silence();
     carrier.send_audio(parse_media_address(answer), 2, 0xFF);
     assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
+}
+
+/// Waits until `carrier_state` contains `json_field`. A mere change may be the save of the first answer.
+fn wait_for_saved_field(cluster: &Cluster, json_field: &str) {
+    cluster.wait_for_controller(|state| {
+        String::from_utf8_lossy(&state.carrier_state).contains(json_field)
+    });
 }
 
 fn wait_for_handover(target: &Gateway) {
@@ -532,9 +541,8 @@ fn packet_that_overtakes_the_answer_to_an_adoption_has_its_direction() {
         let mut cluster = Cluster::start();
         let gateways = [(); 2].map(|()| cluster.start_gateway());
         let (mut carrier, _) = start_call(&cluster, &gateways[0]);
-        let previous_state = cluster.lock_controller().carrier_state.clone();
         carrier.send_invite(logged_direction);
-        cluster.wait_for_controller(|state| state.carrier_state != previous_state);
+        wait_for_saved_field(&cluster, r#""remote_sequence":2"#);
         cluster
             .lock_controller()
             .request_adoption(&gateways[1].name);
@@ -564,7 +572,7 @@ fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
     // This carrier would not answer the re-INVITE of a new owner after the BYE.
     cluster.lock_controller().adopter_name = Some("none".to_owned());
     cluster.lock_controller().is_log_stalled = true;
-    wait_until(|| gateway.node.get_status().counters["failovers"] == 1);
+    wait_until(|| gateway.node.get_status().counters["failovers"] >= 1);
     carrier.send_audio(parse_media_address(&answer), 1, 2);
     receive_apology(&gateway, &carrier, &answer);
     carrier.answer_request("BYE", "200 OK", "");
@@ -844,9 +852,8 @@ fn adopter_of_a_continuous_stream_logs_missing_packets_as_loss() {
     let mut cluster = Cluster::start();
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut carrier, answer) = start_call(&cluster, &gateways[0]);
-    let previous_state = cluster.lock_controller().carrier_state.clone();
     (1..60).for_each(|sequence| carrier.send_audio(parse_media_address(&answer), sequence, 0xFF));
-    cluster.wait_for_controller(|state| state.carrier_state != previous_state);
+    wait_for_saved_field(&cluster, r#""is_source_continuous":true"#);
     cluster
         .lock_controller()
         .request_adoption(&gateways[1].name);
@@ -863,12 +870,11 @@ fn move_ringing_transfer() -> (Cluster, Carrier) {
     cluster.settings.sip.transfer_to = Some("sip:desk@localhost".to_owned());
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut carrier, _) = start_call(&cluster, &gateways[0]);
-    let previous_state = cluster.lock_controller().carrier_state.clone();
     cluster
         .lock_controller()
         .request_end(CloseReason::Transferred);
     carrier.answer_request("REFER", "202 Accepted", "");
-    cluster.wait_for_controller(|state| state.carrier_state != previous_state);
+    wait_for_saved_field(&cluster, r#""has_pending_refer":true"#);
 
     cluster
         .lock_controller()
@@ -959,7 +965,7 @@ fn frames_of_a_stalled_call_are_logged_although_an_adopter_finds_the_dialog_ende
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut carrier, answer) = start_call(&cluster, &gateways[0]);
     cluster.lock_controller().is_log_stalled = true;
-    wait_until(|| gateways[0].node.get_status().counters["failovers"] == 1);
+    wait_until(|| gateways[0].node.get_status().counters["failovers"] >= 1);
     // A late frame of constant samples would count as silence.
     let mut packet = build_rtp_packet(1, 2);
     packet[13] = 3;

@@ -59,6 +59,10 @@ pub fn build_rtp_packet(sequence: u16, sample: u8) -> Vec<u8> {
     .concat()
 }
 
+fn is_audible(packet: &[u8]) -> bool {
+    packet[1] & 0x7F == 0 && packet[12..] != [0xFF; 160]
+}
+
 impl Carrier {
     pub fn new(gateway_address: SocketAddr) -> Self {
         let signalling_socket = bind_socket();
@@ -148,12 +152,26 @@ impl Carrier {
             .unwrap();
     }
 
+    /// Empties the receive buffer of `media_socket`, which must hold only RTCP and silence.
+    pub fn discard_silence(&self) {
+        let mut buffer = [0; 2048];
+        self.media_socket.set_nonblocking(true).unwrap();
+        while let Ok(length) = self.media_socket.recv(&mut buffer) {
+            assert!(
+                !is_audible(&buffer[..length]),
+                "unexpected audio: {:?}",
+                &buffer[..length]
+            );
+        }
+        self.media_socket.set_nonblocking(false).unwrap();
+    }
+
     /// Returns the next RTP packet and its source, skipping RTCP and silence.
     pub fn receive_rtp(&self) -> (Vec<u8>, SocketAddr) {
         let mut buffer = [0; 2048];
         loop {
             let (length, source) = self.media_socket.recv_from(&mut buffer).unwrap();
-            if buffer[1] & 0x7F == 0 && buffer[12..length] != [0xFF; 160] {
+            if is_audible(&buffer[..length]) {
                 return (buffer[..length].to_vec(), source);
             }
         }

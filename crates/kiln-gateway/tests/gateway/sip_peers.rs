@@ -316,17 +316,30 @@ fn invites_without_an_ack_are_refused_and_other_peers_are_still_answered() {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let mut careless_carrier = Carrier::new(gateway.sip_address);
-    crate::cluster::wait_until(|| {
+    let offer = careless_carrier.build_sdp("sendrecv");
+    // Acknowledges only a rejection.
+    let mut send_invite = |body: &str| {
         careless_carrier.sequence += 1;
-        careless_carrier.write_request("INVITE", "", &careless_carrier.build_sdp("sendrecv"));
+        careless_carrier.write_request("INVITE", "", body);
         let sequence = careless_carrier.sequence;
-        std::iter::repeat_with(|| careless_carrier.receive_message())
+        let response = std::iter::repeat_with(|| careless_carrier.receive_message())
             .find(|message| {
                 parse_sequence(message) == sequence && !message.starts_with("SIP/2.0 1")
             })
-            .unwrap()
-            .contains("lack an ACK")
-    });
+            .unwrap();
+        if !response.starts_with("SIP/2.0 200") {
+            careless_carrier.write_request("ACK", "", "");
+        }
+        response
+    };
+    // Above the limit of 32 overdue ACKs, and below the 64 calls that a gateway admits on busy CPUs.
+    for _ in 0..40 {
+        crate::cluster::wait_until(|| send_invite(&offer).starts_with("SIP/2.0 200"));
+    }
+    // An invalid offer opens no call, so polling with it cannot fill the gateway.
+    crate::cluster::wait_until(|| send_invite("not SDP").contains("lack an ACK"));
+    let response = send_invite(&offer);
+    assert!(response.contains("lack an ACK"), "{response}");
     let mut carrier = Carrier::new(gateway.sip_address);
     carrier.sequence = 100_000;
     assert_status(&carrier.send_invite("sendrecv"), "200");

@@ -74,14 +74,19 @@ impl Twilio<'_> {
         Some(stream)
     }
 
+    /// Retries after a 503, as Twilio does, because a CPU-starved gateway refuses new calls.
+    pub fn post_voice_webhook(&self, gateway: &Gateway, path: &str) -> String {
+        let mut response = String::new();
+        wait_until(|| {
+            response = self.post_form(gateway, path, VOICE_FORM);
+            !response.starts_with("HTTP/1.1 503")
+        });
+        response
+    }
+
     /// Starts a call and logs one frame of the sample 1. Returns the stream and the redirect path.
     pub fn start_call(&self, cluster: &Cluster, gateway: &Gateway) -> (Stream, String) {
-        let mut twiml = String::new();
-        // Twilio retries too. A gateway that is short of CPU passes new calls on.
-        wait_until(|| {
-            twiml = self.post_form(gateway, "/twilio/voice", VOICE_FORM);
-            !twiml.starts_with("HTTP/1.1 503")
-        });
+        let twiml = self.post_voice_webhook(gateway, "/twilio/voice");
         let mut stream = self.open_stream(gateway, &twiml).unwrap();
         stream.send_audio(0, &[1; 160]);
         cluster.wait_for_controller(|state| state.frames.len() == 1);
@@ -246,7 +251,7 @@ fn requests_over_tls_need_a_valid_signature() {
             .post_form(&gateway, "/twilio/voice", VOICE_FORM)
             .starts_with("HTTP/1.1 403")
     );
-    let twiml = twilio.post_form(&gateway, "/twilio/voice", VOICE_FORM);
+    let twiml = twilio.post_voice_webhook(&gateway, "/twilio/voice");
     assert!(wrong_account.open_stream(&gateway, &twiml).is_none());
     let mut stream = twilio.open_stream(&gateway, &twiml).unwrap();
     for index in 0..200 {
@@ -450,7 +455,7 @@ fn redirect_continues_a_stalled_call_without_an_apology_once_the_retained_frames
     cluster.lock_controller().is_log_stalled = true;
     let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
     // The call has left the controller, so only the gateway has the next frame.
-    wait_until(|| gateways[0].node.get_status().counters["failovers"] == 1);
+    wait_until(|| gateways[0].node.get_status().counters["failovers"] >= 1);
     stream.send_audio(20, &[2; 160]);
     stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
     assert_eq!(std::iter::from_fn(|| stream.receive_audio()).count(), 0);
@@ -603,7 +608,7 @@ fn signed_requests_work_behind_a_path_prefix_and_at_another_gateway() {
         certificate: None,
         auth_token,
     });
-    let twiml = twilio.post_form(&gateways[0], "/claims/twilio/voice", VOICE_FORM);
+    let twiml = twilio.post_voice_webhook(&gateways[0], "/claims/twilio/voice");
     assert!(wrong_account.open_stream(&gateways[1], &twiml).is_none());
     let mut stream = twilio.open_stream(&gateways[1], &twiml).unwrap();
     stream.send_audio(0, &[1; 160]);
@@ -661,7 +666,7 @@ fn redirect_that_no_controller_answers_ends_with_the_apology() {
 fn call_whose_streams_never_arrive_pauses_and_then_ends() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateway = cluster.start_gateway();
-    let twiml = twilio.post_form(&gateway, "/twilio/voice", VOICE_FORM);
+    let twiml = twilio.post_voice_webhook(&gateway, "/twilio/voice");
     for expected_verb in ["<Pause", "<Pause", "<Say>"] {
         let response = twilio.post_form(
             &gateway,
@@ -821,7 +826,7 @@ fn gateway_objects_to_the_call_of_a_retried_webhook() {
 fn webhook_urls_hold_no_resume_token() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateway = cluster.start_gateway();
-    let twiml = twilio.post_form(&gateway, "/twilio/voice", VOICE_FORM);
+    let twiml = twilio.post_voice_webhook(&gateway, "/twilio/voice");
     let redirect = extract_text(&twiml, "<Redirect>", '#');
     assert!(!redirect.contains(extract_text(&twiml, "\"token\" value=\"", '"')));
     for (form, expected_verb) in [("CallSid=CA2", "<Hangup/>"), (VOICE_FORM, "<Connect>")] {

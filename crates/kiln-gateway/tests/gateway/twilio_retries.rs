@@ -1,7 +1,7 @@
 //! Voice webhooks that Twilio repeats at another gateway.
 
 use crate::cluster::{Cluster, Gateway, connect_stream};
-use crate::twilio::{Twilio, VOICE_FORM};
+use crate::twilio::Twilio;
 
 /// Waits until `gateway` objects to a call whose retry is not admitted yet. By then it has handled
 /// all earlier reports.
@@ -21,7 +21,7 @@ fn wait_for_objection(cluster: &Cluster, gateway: &Gateway) {
 fn retry_that_follows_the_report_continues_the_first_call() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateways = [(); 2].map(|()| cluster.start_gateway());
-    twilio.post_form(&gateways[0], "/twilio/voice", VOICE_FORM);
+    twilio.post_voice_webhook(&gateways[0], "/twilio/voice");
     cluster.lock_controller().report_hosted_call_unanswered();
     wait_for_objection(&cluster, &gateways[1]);
     let _stream = twilio.start_call(&cluster, &gateways[1]);

@@ -1,0 +1,16 @@
+# The gateway's tests failed on busy CPUs
+
+A model found this by running many copies of `crates/kiln-gateway/tests/gateway` in parallel. The causes were in the
+tests and their mocks, so the gateway is unchanged and the fixes cost nothing.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `invites_without_an_ack_are_refused_...` | It opened calls until the ACK limit applied. On busy CPUs the gateway was full first, and refused for that reason. | Open 40 calls, and poll with an offer that opens none. |
+| `frames_of_a_stalled_call_..._finds_the_dialog_ended` | The mock controller accepted a resume from the gateway that it claimed not to hear, so no adoption followed. | The mock refuses that resume. |
+| `frames_of_a_stalled_call_..._has_hung_up` | Silence filled the carrier's receive buffer, which dropped the apology. | Empty the buffer first. |
+| `secure_call_is_adopted_...` | The TLS listener got the port of a finished test's controller, whose gateway reconnected in plaintext. | Nodes listen on another loopback address. |
+| `adopter_of_a_continuous_stream_...` and three other adoption tests | They waited for any change of the carrier state, which could be the save of the first answer. | Wait for the expected field. |
+| Twilio tests that post the voice webhook themselves | A CPU-starved gateway answers 503. | Retry, as Twilio does. |
+
+The tests run in real time. A gateway whose iterations take over 40 ms declines adoptions by design, so they still need
+CPUs that are not heavily oversubscribed.
