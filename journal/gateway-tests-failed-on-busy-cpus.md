@@ -10,6 +10,7 @@ tests and their mocks, so the gateway is unchanged and the fixes cost nothing.
 | `frames_of_a_stalled_call_..._has_hung_up` | Silence filled the carrier's receive buffer, which dropped the apology. | Empty the buffer first. |
 | `secure_call_is_adopted_...` | The TLS listener got the port of a finished test's controller, whose gateway reconnected in plaintext. | Nodes listen on another loopback address. |
 | `adopter_of_a_continuous_stream_...` and three other adoption tests | They waited for any change of the carrier state, which could be the save of the first answer. | Wait for the expected field. |
+| `gateway_with_slow_links_hands_over_...` | The mock controller moved the call at the first slow report, which a pause causes too, before the gateway refused calls. | The mock waits for 1 s of slow reports. |
 | Twilio tests that post the voice webhook themselves | A CPU-starved gateway answers 503. | Retry, as Twilio does. |
 
 The tests run in real time. A gateway whose iterations take over 40 ms declines adoptions by design, so they still need

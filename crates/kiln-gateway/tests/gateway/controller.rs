@@ -1,7 +1,7 @@
 //! A controller that hosts one call at a time on the real media paths, acknowledges at once and records its input.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiln_media::{Attachment, Effect, GatewayHealth, Gateways, MediaPaths, Route};
@@ -17,12 +17,16 @@ use zerocopy::IntoBytes;
 pub const CALL_ID: CallId = CallId::from_u128(42);
 const OTHER_CALL_ID: CallId = CallId::from_u128(43);
 const TOKEN: Bytes = Bytes::from_static(b"secret");
+/// Longer than the 500 ms for which a gateway reports `is_slow` after one pause.
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 
 struct Link {
     connection: ConnectionId,
     name: String,
     downlink: Downlink,
     health: GatewayHealth,
+    /// The time of the first of the latest consecutive reports with `is_slow`.
+    slow_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -155,6 +159,11 @@ impl ControllerState {
             .collect()
     }
 
+    /// Returns whether the latest report of any gateway has `is_slow`.
+    pub fn has_slow_report(&self) -> bool {
+        self.links.0.iter().any(|link| link.slow_since.is_some())
+    }
+
     fn push_control(&mut self, route: Route, kind: Reply) {
         let control = ControllerControl {
             stream: route.stream,
@@ -193,7 +202,13 @@ impl ControllerState {
         {
             self.carrier_verdicts.push(report.hears_carrier);
             // One pause of the test's process is reported too. A real controller moves no call for that.
-            let is_slow = report.is_slow && link.name == self.slow_gateway;
+            link.slow_since = report
+                .is_slow
+                .then(|| link.slow_since.unwrap_or_else(Instant::now));
+            let is_slow = link.name == self.slow_gateway
+                && link
+                    .slow_since
+                    .is_some_and(|time| time.elapsed() >= MIN_SLOW_DURATION);
             link.health = match report.is_draining || is_slow {
                 true => GatewayHealth::Leaving {
                     may_interrupt: true,
@@ -435,6 +450,7 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
                     name: hello.name,
                     downlink: Downlink::default(),
                     health: GatewayHealth::Healthy,
+                    slow_since: None,
                 }),
                 Event::Message {
                     connection,

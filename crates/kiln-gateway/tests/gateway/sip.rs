@@ -479,6 +479,7 @@ fn gateway_with_slow_links_hands_over_its_call_and_refuses_new_ones_until_they_r
             .starts_with("SIP/2.0 503")
     });
     cluster.lock_controller().slow_gateway.clear();
+    cluster.wait_for_controller(|state| !state.has_slow_report());
     wait_until(|| {
         prober
             .send_request("OPTIONS", "", "")
