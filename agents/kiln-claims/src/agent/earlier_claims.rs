@@ -8,7 +8,9 @@ use crate::api::{Claim, NoteKind};
 use crate::language::explanation::{
     find_unexplained_clauses, has_unexplained_match, mentions_loss,
 };
-use crate::language::loss::{count_shared_subjects, have_different_causes, summarize_loss};
+use crate::language::loss::{
+    count_shared_subjects, have_different_causes, is_loss, summarize_loss,
+};
 use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
 
@@ -67,11 +69,14 @@ impl Step<'_> {
             return;
         };
         let count_references = |claim: &Claim| count_shared_subjects(utterance, &claim.description);
+        // Details beside a request describe the current loss, whatever words they share with an earlier one.
+        let names_claim = !is_loss(utterance)
+            && (state.payout == Payout::Offered
+                || utterance.matches(Rule::Status)
+                || utterance.matches(Rule::Payout) && utterance.matches(Rule::ItemPayout));
         if let Some(index) = (state.earlier_claims.iter())
             .position(|(claim, _)| count_references(claim) > count_references(current))
-            && (state.payout == Payout::Offered
-                || utterance.matches_any(&[Rule::Payout, Rule::Status])
-                || objects_to_payout(utterance))
+            && (names_claim || objects_to_payout(utterance))
         {
             state.other_claims.push(state.earlier_claims.remove(index));
             state.has_several_losses = true;

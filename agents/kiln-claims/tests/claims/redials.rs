@@ -500,3 +500,18 @@ fn any_possible_objection_suspends_the_earlier_payout() {
     call.run_step(Trigger::ActionResult, "my account is closed");
     assert_eq!(call.suspended_keys.len(), 1);
 }
+
+#[test]
+fn detail_beside_a_request_selects_no_earlier_claim() {
+    for text in [
+        "the water reached my bike what's the offer",
+        "the bike is soaked can i get a payout",
+    ] {
+        let (call, claim_id) = start_redial_with_two_claims();
+        assert_ne!(
+            call.play_turns(&[text]).plan.labels["claim"],
+            claim_id,
+            "{text}"
+        );
+    }
+}
