@@ -47,7 +47,8 @@ fn spell_cardinal(value: u64) -> String {
             (
                 format!("{} {name}", spell_cardinal(value / scale)),
                 rest,
-                if rest < 100 { " and " } else { " " },
+                // Without a pause, "thousand" is slurred into the hundreds.
+                if rest < 100 { " and " } else { ", " },
             )
         }
         None if value >= 20 => (TENS[value as usize / 10 - 2].to_owned(), value % 10, " "),
@@ -155,13 +156,13 @@ mod tests {
     #[test]
     fn numerals_are_spelled_by_their_meaning() {
         for (word, next_word, expected) in [
-            ("1250", "pounds.", "one thousand two hundred and fifty"),
+            ("1250", "pounds.", "one thousand, two hundred and fifty"),
             ("100001", "pounds", "one hundred thousand and one"),
             ("100001.", "Is", "one zero zero zero zero one ."),
             (
                 "£1,250.05,",
                 "",
-                "one thousand two hundred and fifty pounds and five pence ,",
+                "one thousand, two hundred and fifty pounds and five pence ,",
             ),
             ("$1", "", "one dollar"),
             ("40€", "", "forty euros"),
