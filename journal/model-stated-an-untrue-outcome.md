@@ -11,7 +11,7 @@ opposite. Otherwise the rest of the clause is replaced.
 a fitting subject in a statement, and only its clause is replaced.
 
 That filter then passed 10 of 12 untrue wordings in a further test, because the subject had to stand next to the verb. Now "has been" counts after any subject, a clause without a subject takes
-that of its sentence, and a modal excuses only the verb that it governs.
+that of its sentence, and a modal excuses only the verb that it governs. Dropping every statement after a withheld one lost safety advice in a third test, so only a reference is dropped.
 
 Asking a second completion to judge the first was rejected: it doubles the latency, and trusts the same model.
 

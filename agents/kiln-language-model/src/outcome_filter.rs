@@ -26,6 +26,8 @@ const PRONOUNS: &str = "i we ive weve it its that thats this everything";
 const SUBJECT_NOUNS: &str = "claim offer request booking appointment order";
 /// The rest of such a sentence repeats what the caller has said.
 const ECHO_WORDS: &str = "sorry hear understand said say mentioned";
+/// These name what only a completed outcome has.
+const RECEIPT_NOUNS: &str = "reference confirmation receipt";
 const QUESTION_STARTS: &str =
     "how what when where which who why has have had is are was were did do does";
 const CONJUNCTIONS: &str = "and but so because";
@@ -132,6 +134,8 @@ impl OutcomeFilter {
         let is_elaboration = self.is_sentence_corrected
             && !is_question
             && has_word(AUXILIARIES)
+            && has_word(RECEIPT_NOUNS)
+            && !self.is_conditional
             && self.earlier_words.last().is_some_and(|word| word == "and");
         if ends_clause && (is_unsupported || is_elaboration) {
             self.has_corrected = true;

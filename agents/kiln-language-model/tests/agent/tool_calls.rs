@@ -372,6 +372,17 @@ async fn text_that_the_token_limit_cuts_off_is_continued() {
 }
 
 #[tokio::test]
+async fn unrelated_clause_after_a_withheld_one_is_spoken() {
+    for clause in [
+        "it is not safe to use the sockets.",
+        "if the wiring is dry, turn the power on.",
+    ] {
+        let reply = filter_text(&json!({}), &format!("It has been paid, and {clause}")).await;
+        assert!(reply.contains(clause), "{reply}");
+    }
+}
+
+#[tokio::test]
 async fn text_after_an_unsupported_outcome_is_spoken() {
     for text in [
         "It's paid. Call 999. Are you safe?",
