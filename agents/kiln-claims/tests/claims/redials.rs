@@ -504,8 +504,8 @@ fn any_possible_objection_suspends_the_earlier_payout() {
 #[test]
 fn detail_beside_a_request_selects_no_earlier_claim() {
     for text in [
-        "the water reached my bike what's the offer",
-        "the bike is soaked can i get a payout",
+        "i photographed the bike what's the offer",
+        "i moved the bike upstairs can i get a payout",
     ] {
         let (call, claim_id) = start_redial_with_two_claims();
         assert_ne!(
