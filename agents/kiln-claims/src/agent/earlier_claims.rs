@@ -72,14 +72,20 @@ impl Step<'_> {
         // Details beside a request describe the current loss, whatever words they share with an earlier one.
         let names_claim = !is_loss(utterance)
             && (state.payout == Payout::Offered
-                || utterance.matches(Rule::Status)
                 || utterance.matches(Rule::Payout) && utterance.matches(Rule::ItemPayout));
         if let Some(index) = (state.earlier_claims.iter())
             .position(|(claim, _)| count_references(claim) > count_references(current))
-            && (names_claim || objects_to_payout(utterance))
         {
-            state.other_claims.push(state.earlier_claims.remove(index));
-            state.has_several_losses = true;
+            state.other_claims.push(state.earlier_claims[index].clone());
+            if names_claim
+                || objects_to_payout(utterance)
+                || utterance.matches(Rule::Status) && self.resolve_selection(utterance).is_certain
+            {
+                self.state.earlier_claims.remove(index);
+                self.state.has_several_losses = true;
+            } else {
+                self.state.other_claims.pop();
+            }
         }
     }
 

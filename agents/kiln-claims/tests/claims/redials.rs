@@ -506,6 +506,7 @@ fn detail_beside_a_request_selects_no_earlier_claim() {
     for text in [
         "i photographed the bike what's the offer",
         "i moved the bike upstairs can i get a payout",
+        "i photographed the bike what is the status",
     ] {
         let (call, claim_id) = start_redial_with_two_claims();
         assert_ne!(
