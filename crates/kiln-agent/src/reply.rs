@@ -89,7 +89,8 @@ impl Reply {
         self.cancel_action(action, consent)
     }
 
-    /// If the line closes before the next step, runs a last one, which has `is_closing`.
+    /// If the line closes before the next step, runs a last one, which has `is_closing`. In such a step,
+    /// requests another if this reply has a refusal or foreground actions. That one waits for the actions' results.
     pub fn request_closing_step(mut self) -> Self {
         self.plan.needs_closing_step = Some(true);
         self.accept_last_words()

@@ -102,6 +102,7 @@ impl Step<'_> {
                     (true, true) => self.request_topic(Topic::Payout),
                     (true, false) => {}
                     (false, _) => {
+                        self.state.has_enquired = false;
                         self.add_note(NoteKind::Request, utterance);
                         if self
                             .state

@@ -9,7 +9,7 @@ use kiln_agent::{Action, Consent, Ending, HeardHistory, Trigger};
 use super::doubts::Doubt;
 use super::payout::{build_payout, is_cancellable};
 use super::read_back::follows_fixed_prompt;
-use super::state::{Payout, State, push_unique};
+use super::state::{Payout, Phase, State, push_unique};
 use super::{Closing, Step};
 use crate::api::{Claim, NoteKind};
 use crate::language::{Rule, Utterance};
@@ -22,6 +22,10 @@ impl State {
         claim.is_existing
             && matches!(payout, Payout::Idle | Payout::Offered)
             && !self.reoffered_claim_ids.contains(&claim.claim_id)
+    }
+
+    pub(super) fn may_have_objected(&self) -> bool {
+        self.has_objected || self.may_have_withdrawn || self.is_payout_blocked
     }
 
     /// Returns the claim of the first proposed cancellation.
@@ -132,17 +136,31 @@ impl Step<'_> {
         }
     }
 
-    /// Returns the claim whose earlier approval the caller may have taken back, without an answer to the question about that.
-    pub(super) fn find_contested_claim(&self) -> Option<&Claim> {
+    /// Returns whether a payout would lack a refusal if the call ended now.
+    pub(super) fn needs_closing_step(&self) -> bool {
         let state = &*self.state;
-        let has_open_doubt = state.has_policy()
-            && (state.has_objected || state.may_have_withdrawn || state.is_payout_blocked);
+        self.find_contested_claim().is_some()
+            || !state.due_cancellations.is_empty()
+            || (state.phase == Phase::VerifyingPolicy && state.may_have_objected())
+    }
+
+    /// Returns the claim whose earlier approval the caller may have taken back, without an answer to the question about that.
+    fn find_contested_claim(&self) -> Option<&Claim> {
+        let state = &*self.state;
+        // An offer follows only settled doubts, so these are about the offer.
+        let has_doubted_offer = |claim_id| {
+            state.reoffered_claim_ids.contains(claim_id)
+                && state.doubts.iter().any(|doubt| *doubt != Doubt::Claim)
+        };
+        let has_open_doubt = state.has_policy() && state.may_have_objected();
         let (claim, _) = state.iter_payouts().find(|(claim, payout)| {
             claim.is_existing
                 && matches!(payout, Payout::Idle | Payout::Offered)
                 && is_cancellable(claim, *payout)
                 && !state.suspended_claim_ids.contains(&claim.claim_id)
-                && (has_open_doubt || state.unanswered_cancellations.contains(&claim.claim_id))
+                && (has_open_doubt
+                    || has_doubted_offer(&claim.claim_id)
+                    || state.unanswered_cancellations.contains(&claim.claim_id))
         })?;
         Some(claim)
     }
@@ -152,7 +170,8 @@ impl Step<'_> {
     pub(super) fn start_suspension(&mut self) -> Option<(Action, Consent)> {
         let (state, claim) = (&*self.state, self.find_contested_claim()?);
         // A plan that ends the call can have no request, and one would void this call's interrupted approval.
-        let is_due = (state.has_objected || !state.proposed_cancellations.is_empty())
+        let is_due = (state.has_objected
+            || (!state.proposed_cancellations.is_empty() && !state.has_enquired))
             && !state.needs_read_back()
             && !matches!(self.closing, Closing::End(_))
             && !state.reoffered_claim_ids.contains(&claim.claim_id);

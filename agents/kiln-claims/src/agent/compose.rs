@@ -81,7 +81,7 @@ impl Step<'_> {
         let mut reply = Reply::new(sentences.join(" ")).accept_last_words();
         let has_request = cancellation.is_some() || (requests_consent && !self.input.is_closing());
         let suspension = (!has_request).then(|| self.start_suspension()).flatten();
-        if self.find_contested_claim().is_some() {
+        if self.needs_closing_step() {
             reply = reply.request_closing_step();
         }
         reply = match (self.closing, answer_kind) {

@@ -2,11 +2,13 @@
 
 use super::details::redact_text;
 use super::read_back::ReadBack;
+use super::selection::POSITION_RULES;
 use super::state::{Confirmation, Payout, Phase};
 use super::{Closing, Step};
 use crate::api::{Claim, NoteKind};
 use crate::language::explanation::{
-    find_unexplained_clauses, has_unexplained_match, mentions_loss,
+    NARRATIVE_RULES, find_unexplained_clauses, has_unexplained_match, has_unfamiliar_word,
+    mentions_loss,
 };
 use crate::language::loss::{
     count_shared_subjects, have_different_causes, is_loss, summarize_loss,
@@ -21,6 +23,12 @@ pub(super) fn objects_to_payout(utterance: &Utterance) -> bool {
         Rule::ClaimWithdrawal,
         Rule::BankChange,
     ]) || (utterance.matches(Rule::Complaint) && utterance.matches(Rule::AmountDispute))
+}
+
+fn has_objection_words(utterance: &Utterance) -> bool {
+    objects_to_payout(utterance)
+        || utterance.matches_any(&[Rule::ThirdParty, Rule::Withdrawal, Rule::PayoutHold])
+        || (utterance.matches(Rule::AccountDoubt) && utterance.matches(Rule::AccountTrouble))
 }
 
 impl Step<'_> {
@@ -121,25 +129,76 @@ impl Step<'_> {
             && (!state.earlier_claims.is_empty() || state.get_claim().is_some_and(is_unpaid))
     }
 
+    /// Remembers the words of an objection. In an enquiry, they suspend a payout only if the agent's question about it gets no answer.
+    pub(super) fn record_objection(&mut self, utterance: &Utterance) {
+        if has_objection_words(utterance) {
+            let words = std::iter::zip(&utterance.words, utterance.mark_matches(&[Rule::Enquiry]));
+            let statements =
+                words.filter_map(|(word, is_enquiry)| (!is_enquiry).then_some(&**word));
+            let is_stated =
+                has_objection_words(&Utterance::parse(&Vec::from_iter(statements).join(" ")))
+                    || !utterance.matches(Rule::Enquiry);
+            self.state.has_objected |= is_stated;
+            self.state.has_enquired |= !is_stated;
+            self.state.may_have_withdrawn |= !is_stated;
+        }
+    }
+
     /// Schedules the question whether an earlier call's approval stands, if `utterance` may take it back in unknown words.
     pub(super) fn check_for_earlier_withdrawal(&mut self, utterance: &Utterance) {
-        let is_withdrawal = || utterance.matches_any(&[Rule::Withdrawal, Rule::PayoutHold]);
+        let state = &*self.state;
+        let is_relevant = !state.has_policy()
+            || (self.may_mean_earlier_payout()
+                && state.due_cancellations.is_empty()
+                && state.proposed_cancellations.is_empty());
+        let rules = [&POSITION_RULES[..], &[Rule::PolicyAgreement]].concat();
         let is_unexplained = || {
-            !mentions_loss(utterance)
-                && (has_unexplained_match(utterance, Rule::PaymentQualifier, &[])
-                    || !find_unexplained_clauses(utterance, &[Rule::PolicyAgreement]).is_empty())
-                && !utterance.matches(Rule::PolicyDoubt)
-                && find_dictation(utterance, "", "").is_none()
+            has_unexplained_match(utterance, Rule::PaymentQualifier, &POSITION_RULES)
+                || !find_unexplained_clauses(utterance, &rules).is_empty()
         };
-        self.state.may_have_withdrawn |= match self.state.has_policy() {
-            true => {
-                self.may_mean_earlier_payout()
-                    && self.state.due_cancellations.is_empty()
-                    && self.state.proposed_cancellations.is_empty()
-                    && (is_withdrawal() || is_unexplained())
-            }
-            false => is_withdrawal(),
+        // Most words before the policy, or beside a loss or a number, are about those.
+        let has_other_subject = || {
+            !state.has_policy()
+                || mentions_loss(utterance)
+                || utterance.matches(Rule::PolicyDoubt)
+                || find_dictation(utterance, "", "").is_some()
         };
+        self.state.may_have_withdrawn |= is_relevant
+            && (utterance.matches_any(&[Rule::Withdrawal, Rule::PayoutHold])
+                || match has_other_subject() {
+                    true => {
+                        utterance.matches_any(&[Rule::PaymentMention, Rule::LossDenial])
+                            || [Rule::OtherSubject, Rule::AdministrativeWord]
+                                .into_iter()
+                                .any(|rule| has_unexplained_match(utterance, rule, &[]))
+                            || (utterance.matches(Rule::ApprovalSubject)
+                                && has_unfamiliar_word(
+                                    utterance,
+                                    &[&rules[..], &NARRATIVE_RULES].concat(),
+                                ))
+                            || (has_unexplained_match(utterance, Rule::ApprovalSubject, &rules)
+                                && is_unexplained())
+                    }
+                    false => {
+                        is_unexplained()
+                            || has_unexplained_match(utterance, Rule::Hesitation, &rules)
+                    }
+                });
+    }
+
+    /// Looks up a policy number that the last words complete, so that an objection reaches its payouts.
+    pub(super) fn apply_last_words(&mut self, utterance: &Utterance) {
+        self.check_for_earlier_withdrawal(utterance);
+        let state = &*self.state;
+        if state.may_have_objected()
+            && (state.phase == Phase::AwaitingPolicy || state.read_back != ReadBack::Accepted)
+            && state.earlier_claims.is_empty()
+            && let Some(number) = find_dictation(utterance, &state.partial_digits, "")
+            && number.value.len() == POLICY_DIGITS
+            && !utterance.matches(Rule::ContactContext)
+        {
+            self.apply_policy_number(utterance, &number.value);
+        }
     }
 
     /// Serves the handover or asks the question that had to wait for an accepted policy number.
@@ -157,6 +216,7 @@ impl Step<'_> {
             state.may_have_withdrawn = false;
             self.hand_over(kind, &Utterance::parse(&text));
         } else if self.closing == Closing::NextQuestion
+            && !self.input.is_closing()
             && state.proposed_cancellations.is_empty()
             && state.confirmation != Some(Confirmation::SeparateLoss)
             && std::mem::take(&mut state.may_have_withdrawn)

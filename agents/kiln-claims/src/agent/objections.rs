@@ -6,7 +6,6 @@
 use super::Step;
 use super::details::has_content;
 use super::doubts::Doubt;
-use super::earlier_claims::objects_to_payout;
 use super::payout::has_payout;
 use super::read_back::ReadBack;
 use super::selection::POSITION_RULES;
@@ -36,9 +35,7 @@ fn may_name_other_holder(utterance: &Utterance) -> bool {
 impl Step<'_> {
     /// Records each doubt that `utterance` raises, except `settled`.
     pub(super) fn record_doubts(&mut self, utterance: &Utterance, settled: Option<Doubt>) {
-        self.state.has_objected |= objects_to_payout(utterance)
-            || utterance.matches_any(&[Rule::ThirdParty, Rule::Withdrawal, Rule::PayoutHold])
-            || (utterance.matches(Rule::AccountDoubt) && utterance.matches(Rule::AccountTrouble));
+        self.record_objection(utterance);
         self.load_named_earlier_claim(utterance);
         let doubts = [
             self.may_object_to_policy(utterance)

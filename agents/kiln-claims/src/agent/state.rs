@@ -90,6 +90,9 @@ pub struct State {
     /// A turn had the words of an objection, so no earlier call's payout may be sent without an operator.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) has_objected: bool,
+    /// An enquiry had such words, which suspend no payout while the agent asks about them.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_enquired: bool,
     /// The ids of the claims for which the platform has a refusal from this call, confirmed or not.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) suspended_claim_ids: Vec<String>,

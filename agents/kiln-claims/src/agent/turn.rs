@@ -127,6 +127,9 @@ impl Step<'_> {
             self.state.topics.retain(|topic| *topic != Topic::Payout);
         }
         self.apply_unstored_refusal(&utterance);
+        if self.input.is_closing() {
+            self.apply_last_words(&utterance);
+        }
         self.keep_unused_words(&utterance);
         // A key press among the refusal's words is a digit, which speech spells out.
         let mut keys = utterance

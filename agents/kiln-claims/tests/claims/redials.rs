@@ -336,11 +336,23 @@ fn random_redials_cancel_only_after_a_confirmation() {
 }
 
 fn close_line(mut call: Conversation) -> Conversation {
-    if call.plan.needs_closing_step() {
+    for _ in 0..32 {
+        if !call.plan.needs_closing_step() {
+            return call;
+        }
         call.input.is_closing = Some(true);
-        call.run_step(Trigger::ActionResult, "");
+        match call.pending_actions.is_empty() {
+            true => call.run_step(Trigger::ActionResult, ""),
+            false => call.finish_action(),
+        };
     }
-    call
+    panic!("the agent requests closing steps without end");
+}
+
+fn close_line_after(mut call: Conversation, last_words: &str) -> Conversation {
+    (call.input.is_closing, call.input.has_gap) = (Some(true), true);
+    call.run_step(Trigger::ActionResult, last_words);
+    close_line(call)
 }
 
 #[test]
@@ -423,27 +435,121 @@ fn hang_up_before_the_answer_suspends_two_earlier_payouts() {
 }
 
 #[test]
-#[should_panic(expected = "a contested payout has no refusal")]
-fn known_issue_hang_up_before_the_answer_suspends_three_earlier_payouts() {
+fn hang_up_before_the_answer_suspends_three_earlier_payouts() {
     assert_eq!(
         count_suspensions(&["my bike was stolen", "my shed burnt down"]),
-        3,
-        "a contested payout has no refusal"
+        3
     );
 }
 
 #[test]
-#[should_panic(expected = "a contested payout has no refusal")]
-fn known_issue_hang_up_before_the_policy_lookup_suspends_the_earlier_payout() {
-    let (call, _) = start_redial(Conversation::new().caller_number);
-    let mut call = call.play_turns(&["please cancel the payment"]);
-    (call.input.is_closing, call.input.has_gap) = (Some(true), true);
-    call.run_step(Trigger::ActionResult, POLICY_WORDS);
-    assert_eq!(
-        call.suspended_keys.len(),
-        1,
-        "a contested payout has no refusal"
-    );
+fn hang_up_before_the_policy_lookup_suspends_the_earlier_payout() {
+    let (first_digits, last_digits) = POLICY_WORDS.split_once(" zero ").unwrap();
+    for (turns, last_words, expected_count) in [
+        (&["please cancel the payment"][..], POLICY_WORDS, 1),
+        (&["i regret what i agreed to"], POLICY_WORDS, 1),
+        (
+            &["my account is closed", first_digits],
+            &format!("zero {last_digits}"),
+            1,
+        ),
+        (
+            &["hello"],
+            &format!("cancel the payment on {POLICY_WORDS}"),
+            1,
+        ),
+        (&["hello it's kiara patel"], POLICY_WORDS, 0),
+        (&["has it been paid"], POLICY_WORDS, 0),
+    ] {
+        let (call, _) = start_redial(Conversation::new().caller_number);
+        let call = close_line_after(call.play_turns(turns), last_words);
+        assert_eq!(call.suspended_keys.len(), expected_count, "{turns:?}");
+    }
+}
+
+#[test]
+fn withdrawal_in_unknown_words_suspends_the_earlier_payout_at_any_point() {
+    for text in [
+        "i regret what i agreed to",
+        "scrub the kitchen money",
+        "the landlord has paid for the kitchen",
+        "i should never have accepted that figure for the floor",
+        "you can keep the money",
+    ] {
+        for turns in [&[][..], &[POLICY_WORDS], &[POLICY_WORDS, LOSS]] {
+            let start_call = || {
+                start_redial(Conversation::new().caller_number)
+                    .0
+                    .play_turns(turns)
+            };
+            let mut calls = vec![
+                close_line(start_call().play_turns(&[text, POLICY_WORDS])),
+                close_line(start_call().play_turns(&[&format!("{POLICY_WORDS} and {text}")])),
+            ];
+            calls.extend((!turns.is_empty()).then(|| close_line_after(start_call(), text)));
+            for call in calls {
+                assert_eq!(call.suspended_keys.len(), 1, "{text}: {:#?}", call.replies);
+            }
+        }
+        let mut call = start_redial(Conversation::new().caller_number)
+            .0
+            .open_claim()
+            .hear_offer();
+        call.queue_result(ActionStatus::Withdrawn, String::new());
+        call.say_turn(text);
+        assert_eq!(close_line(call).suspended_keys.len(), 1, "{text}");
+    }
+}
+
+#[test]
+fn enquiry_suspends_the_earlier_payout_only_if_the_question_gets_no_answer() {
+    for text in [
+        "who told you to stop the payment",
+        "does hanging up cancel the payment",
+        "has it gone to the wrong account",
+        "why did you have to hold my money",
+        "i wanted to check if it went to the wrong account",
+    ] {
+        for turns in [
+            &[text, POLICY_WORDS, "yes"],
+            &[POLICY_WORDS, "yes", text],
+            &[POLICY_WORDS, LOSS, text],
+        ] {
+            let start_call = || {
+                start_redial(Conversation::new().caller_number)
+                    .0
+                    .play_turns(turns)
+            };
+            let call = start_call();
+            let answer = if call.is_asking_to_cancel() {
+                "no"
+            } else {
+                "yes"
+            };
+            let call = close_line(call.play_turns(&[answer]));
+            assert!(
+                call.suspended_keys.is_empty(),
+                "{turns:?}: {:#?}",
+                call.replies
+            );
+            assert_eq!(
+                close_line(start_call()).suspended_keys.len(),
+                1,
+                "{turns:?}"
+            );
+        }
+    }
+    for text in [
+        "can you cancel the payment",
+        "will you cancel the payment",
+        "is it too late to cancel the payment",
+        "has it gone yet because i want to stop the payment",
+        "do not pay it",
+    ] {
+        let (call, _) = start_redial(Conversation::new().caller_number);
+        let call = call.play_turns(&[POLICY_WORDS, "yes", text]);
+        assert_eq!(call.suspended_keys.len(), 1, "{text}");
+    }
 }
 
 fn start_redial_with_two_claims() -> (Conversation, String) {

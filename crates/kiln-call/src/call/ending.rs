@@ -356,7 +356,8 @@ impl Call {
         let Phase::LineClosed(reason) = self.phase else {
             return;
         };
-        if !self.consents.pending.is_empty() {
+        // The closing step may have further unconfirmed refusals, which must not wait for the archive.
+        if (self.consents.pending.iter()).any(|consent| !consent.is_refusal_unconfirmed) {
             return;
         }
         let notifications = self.list_rejection_notifications();

@@ -36,8 +36,9 @@ pub(crate) struct Consents {
     pub caller_voice: CallerVoice,
     pub rejections: Rejections,
     is_line_closed: bool,
-    /// The closing step or the closing actions are committed, so the agent gets no further step.
+    /// The last closing step or the closing actions are committed, so the agent gets no further step.
     pub has_agent_finished: bool,
+    closing_step_count: u8,
     pub sequence_client: SequenceClient,
     /// After the line has closed, the end of this owner's wait for the last transcript.
     pub transcript_deadline: Option<Timestamp>,
@@ -54,6 +55,7 @@ impl Consents {
             rejections: Rejections::default(),
             is_line_closed: false,
             has_agent_finished: false,
+            closing_step_count: 0,
             sequence_client: SequenceClient::default(),
             transcript_deadline: None,
         }
@@ -249,13 +251,24 @@ impl Consents {
         None
     }
 
+    /// Returns whether `step`, which is not yet applied, is a closing step that another one follows.
+    pub fn needs_further_closing_step(&self, step: &StepCommitted) -> bool {
+        const MAX_CLOSING_STEP_COUNT: u8 = 32;
+        let plan = &step.plan;
+        step.input.is_closing()
+            && plan.needs_closing_step()
+            && (plan.consent.is_some() || plan.actions.iter().any(|action| !action.is_background()))
+            && self.closing_step_count + 1 < MAX_CLOSING_STEP_COUNT
+    }
+
     fn add_step(&mut self, step: &StepCommitted, sound_end_frame: u32) {
         let plan = &step.plan;
         // The first step after the line's end has any notifications. The agent has no part in that step.
         let is_notification_step =
             self.is_line_closed && std::mem::take(&mut self.rejections).is_notified_by(plan);
         if (step.consent.is_none() || plan.consent.is_some()) && !is_notification_step {
-            self.has_agent_finished = self.is_line_closed;
+            self.has_agent_finished = self.is_line_closed && !self.needs_further_closing_step(step);
+            self.closing_step_count += u8::from(step.input.is_closing());
             self.speech.add_agent_step(step);
             if !step.is_abandoned() {
                 (self.rejections).add_agent_step(&step.input, &self.speech.outcome_text);

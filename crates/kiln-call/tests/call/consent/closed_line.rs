@@ -234,3 +234,52 @@ fn result_after_the_hang_up_reaches_an_agent_that_accepts_last_words() {
         assert_eq!(successes.count(), expected_count);
     }
 }
+
+/// After the line has closed, looks something up and then suspends this many actions.
+struct SuspendingAgent(usize);
+
+impl Agent for SuspendingAgent {
+    type State = usize;
+
+    fn prompts(&self) -> Prompts {
+        Prompts::with_greeting("Hello.")
+    }
+
+    fn build_reply(&self, step_count: &mut usize, input: &StepInput) -> Reply {
+        let build_action = |tool| Action::new(tool, [("amount", 2400)].into_iter().collect());
+        let reply = (Reply::new("I see.").request_closing_step())
+            .with_closing_action(build_action("test_note"));
+        *step_count += usize::from(input.is_closing());
+        match *step_count {
+            1 => reply.with_action(build_action("test_lookup")),
+            2 if input.results.is_empty() => reply,
+            count if (2..self.0 + 2).contains(&count) => reply.suspend_action(
+                build_action("test_pay").with_business_key(count.to_string()),
+                Consent::new("Our offer.", "Paying."),
+            ),
+            _ => reply,
+        }
+    }
+}
+
+#[test]
+fn closing_step_can_request_a_bounded_number_of_further_ones() {
+    for (suspension_count, expected_count) in [(3, 3), (100, 31)] {
+        for takeover_delay_ms in (0..1_000).step_by(50) {
+            let mut session = Session::open();
+            (session.host.stages).set_agent(SuspendingAgent(suspension_count));
+            session.take_turn("hello");
+            session.hang_up(takeover_delay_ms);
+            if !(session.iter_records()).any(|kind| matches!(kind, Kind::CallClosed(_))) {
+                session.host.take_over(true, true);
+            }
+            let statuses = session.close_call(CloseReason::CallerHungUp);
+            let refusals = statuses.iter().filter(|status| **status == Refused);
+            assert_eq!(
+                (refusals.count(), session.count_requests("test_note").min(1)),
+                (expected_count, 1),
+                "{takeover_delay_ms}"
+            );
+        }
+    }
+}
