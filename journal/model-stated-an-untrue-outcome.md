@@ -13,10 +13,14 @@ a fitting subject in a statement, and only its clause is replaced.
 That filter then passed 10 of 12 untrue wordings in a further test, because the subject had to stand next to the verb. Now "has been" counts after any subject, a clause without a subject takes
 that of its sentence, and a modal excuses only the verb that it governs. Dropping every statement after a withheld one lost safety advice in a third test, so only a reference is dropped.
 
+A model's review then found that any "after" or "if" excused its whole sentence, that "and was paid" passed as a question, that advice after a dash or a line break was dropped, and that the token limit cost a
+complete sentence its last word. A condition or a habit ("usually") now excuses only the present tense. A clause with money in the past tense needs a payment whatever its verb, unless it is about a valuation.
+
 Asking a second completion to judge the first was rejected: it doubles the latency, and trusts the same model.
 
 **Cost.** Such a clause starts later. A true statement can be withheld, such as one that repeats what the caller said.
 
 **Open.** Word lists cannot cover all wording, other languages or amounts: `known_issue_outcome_in_unknown_wording_is_not_spoken`. The filter was tested with a mock model only.
 
-**Tests.** `outcome_that_no_result_supports_is_not_spoken` and `outcome_is_recognized_after_any_subject_and_across_clauses` in `kiln-language-model`.
+**Tests.** `movement_of_money_in_any_verb_needs_a_payment`, `general_statement_is_spoken`, `safety_advice_after_any_separator_is_spoken`, `sentence_that_ends_at_the_token_limit_keeps_its_last_word`,
+`outcome_that_no_result_supports_is_not_spoken` and `outcome_is_recognized_after_any_subject_and_across_clauses` in `kiln-language-model`.

@@ -1,6 +1,6 @@
 //! One step: updates the chat history, asks the model, and plans its tool call.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use kiln_agent::{
@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 
 use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
-use crate::outcome_filter::OutcomeFilter;
+use crate::outcome_filter::{OutcomeFilter, is_payment_tool};
+use crate::tool_call::WriteId;
 use crate::tool_facts::ToolFacts;
 
 /// The state is logged with every step, so the messages of earlier turns are dropped beyond this size.
@@ -54,6 +55,10 @@ pub struct State {
     trusted_values: Value,
     /// The tools of which a call has taken effect, or may have.
     unsettled_tools: BTreeSet<String>,
+    /// The tools of which a call was rejected.
+    rejected_tools: BTreeSet<String>,
+    /// The last write of each tool without consent, unless it was rejected.
+    writes: BTreeMap<String, WriteId>,
     /// Actions since the caller's last turn.
     action_count: u32,
     /// Tool calls in the whole call, which gives each its id.
@@ -123,6 +128,8 @@ impl LanguageModelAgent {
             .map(|(name, tool)| ToolFacts {
                 name: name.clone(),
                 needs_consent: tool.consent.is_some(),
+                is_payment: is_payment_tool(name, tool),
+                was_rejected: state.rejected_tools.contains(name),
                 result: state.trusted_values[name].clone(),
                 may_have_applied: state.unsettled_tools.contains(name)
                     || state.pending_calls.iter().any(|call| call.name == *name),
@@ -209,7 +216,17 @@ impl LanguageModelAgent {
                 "the caller can approve only one tool call at a time"
             );
         }
-        let action = tool.build_action(&call.name, &call.arguments, &state.trusted_values)?;
+        let (action, write_id) =
+            tool.build_action(&call.name, &call.arguments, &state.trusted_values)?;
+        if let Some(id) = write_id {
+            ensure!(
+                (state.writes.get(&call.name))
+                    .is_none_or(|earlier| earlier.key != id.key
+                        || earlier.arguments_hash == id.arguments_hash),
+                "not done: it was requested earlier with other arguments, which this tool cannot change; offer a transfer"
+            );
+            state.writes.insert(call.name.clone(), id);
+        }
         state.action_count += 1;
         state.pending_calls.push(call.clone());
         // Until this call succeeds, no other tool may use the result of an earlier one.
@@ -362,7 +379,11 @@ impl State {
                 self.trusted_values[&result.tool] = body.clone();
                 "done"
             }
-            ActionStatus::Rejected => "not done",
+            ActionStatus::Rejected => {
+                self.writes.remove(&result.tool);
+                self.rejected_tools.insert(result.tool.clone());
+                "not done"
+            }
             ActionStatus::Delayed | ActionStatus::Parked => "the outcome is unknown",
             ActionStatus::Withdrawn => "not done: the caller has not approved",
             ActionStatus::Refused => "not done: the caller refused",

@@ -180,7 +180,7 @@ impl ChatClient {
             self.url
         );
         if is_truncated && calls.0.is_empty() {
-            filter.discard_unspoken_text();
+            speech.say_text(&filter.end_truncated_text());
             return Ok(None);
         }
         speech.say_text(&filter.flush_text());

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use kiln_agent::{ToolCall, ToolOutcome, Toolbox};
 use serde_json::{Value, json};
 
+use crate::response_body::{BodyOutcome, classify_body};
 use crate::settings::ToolSettings;
 use crate::{Settings, build_client_builder, read_secret};
 
@@ -14,15 +15,6 @@ use crate::{Settings, build_client_builder, read_secret};
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A result is logged, and sent to the model in every later step.
 const MAX_RESULT_BYTES: usize = 8 << 10;
-
-/// The default `success_values`.
-pub(crate) const SUCCESS_VALUES: &str = "ok success succeeded successful done complete completed paid settled confirmed booked true 200 201";
-/// Further defaults for a tool without `consent`. For a payment, these may precede the outcome.
-const CREATION_VALUES: &str =
-    "created open opened new active received accepted approved submitted sent saved updated";
-pub(crate) const FAILURE_VALUES: &str =
-    "failed failure error declined rejected canceled cancelled false";
-const PENDING_VALUES: &str = "pending processing queued in_progress in_transit";
 
 /// Builds the tools of `settings`. A tool whose `url` is a path goes to `base_url` with `base_token`.
 pub fn build_toolbox(
@@ -108,72 +100,6 @@ impl HttpTool {
     }
 }
 
-/// What the body of a response says about the request.
-#[derive(Clone, Copy, PartialEq)]
-enum BodyOutcome {
-    Success,
-    Failure,
-    Pending,
-    Unknown,
-}
-
-fn classify_body(tool: &ToolSettings, result: &Value) -> BodyOutcome {
-    let is_set = |value: &Value| {
-        ![
-            json!(null),
-            json!(false),
-            json!(0),
-            json!(""),
-            json!([]),
-            json!({}),
-        ]
-        .contains(value)
-    };
-    if result.is_null() {
-        return BodyOutcome::Unknown;
-    } else if is_set(&result["error"]) || result["success"] == false || result["ok"] == false {
-        return BodyOutcome::Failure;
-    } else if !tool.is_write() {
-        // A read's other fields may describe what was read.
-        return BodyOutcome::Success;
-    }
-    let status = match result {
-        Value::Array(results) => {
-            let is_success = |result| matches!(classify_body(tool, result), BodyOutcome::Success);
-            return match !results.is_empty() && results.iter().all(is_success) {
-                true => BodyOutcome::Success,
-                false => BodyOutcome::Unknown,
-            };
-        }
-        Value::Object(_) => &result["status"],
-        _ => result,
-    };
-    let status = match status {
-        _ if is_set(&result["errors"]) || *result == false => return BodyOutcome::Failure,
-        Value::Null => return BodyOutcome::Success,
-        Value::String(text) => text.clone(),
-        value => value.to_string(),
-    };
-    let is_status = |value: &str| value.eq_ignore_ascii_case(&status);
-    let is_listed = |values: &str| values.split(' ').any(is_status);
-    let is_success = match &tool.success_values {
-        Some(values) => values.iter().any(|value| is_status(value)),
-        None => is_listed(SUCCESS_VALUES) || (tool.consent.is_none() && is_listed(CREATION_VALUES)),
-    };
-    if is_success {
-        BodyOutcome::Success
-    } else if is_listed(PENDING_VALUES) {
-        BodyOutcome::Pending
-    } else if is_listed(FAILURE_VALUES) {
-        BodyOutcome::Failure
-    } else if !result.is_object() && tool.consent.is_none() {
-        // Such as the id of what was created.
-        BodyOutcome::Success
-    } else {
-        BodyOutcome::Unknown
-    }
-}
-
 fn parse_response(tool: &ToolSettings, status: u16, body: &[u8]) -> ToolOutcome {
     let result: Value = match body.len() {
         // A proxy can answer a payment with an empty 200.
@@ -251,6 +177,35 @@ mod tests {
             (CUSTOM, 200, r#"{"status":"Declined"}"#, "Rejected"),
             (CUSTOM, 200, r#"{"status":"ok"}"#, "NeedsOperator"),
             (WRITE, 201, r#"{"status":"open"}"#, "Succeeded"),
+            (PAYOUT, 200, r#"{"Status":"FAILED"}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"state":"declined"}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"result":"Refused"}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"success":"false"}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"error_code":"limit"}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"a":{"status":"held"}}"#, "NeedsOperator"),
+            (
+                PAYOUT,
+                200,
+                r#"{"status":"ok","data":{"status":"failed"}}"#,
+                "NeedsOperator",
+            ),
+            (PAYOUT, 200, r#"{"data":{"status":"pending"}}"#, "Retry"),
+            (PAYOUT, 200, r#"{"data":{"status":"paid"}}"#, "Succeeded"),
+            (
+                PAYOUT,
+                200,
+                r#"{"id":1,"failure_code":null,"is_test":false}"#,
+                "Succeeded",
+            ),
+            (
+                PAYOUT,
+                200,
+                r#"{"status":"paid","email":{"status":"failed"}}"#,
+                "Succeeded",
+            ),
+            (CUSTOM, 200, r#"{"id":1}"#, "NeedsOperator"),
+            (CUSTOM, 200, r#"{"a":{"State":"disbursed"}}"#, "Succeeded"),
+            (WRITE, 201, r#"{"claim":{"status":"pending"}}"#, "Succeeded"),
             (WRITE, 404, "<html>", "NeedsOperator"),
             (READ, 201, r#"{"error":false}"#, "Succeeded"),
             (READ, 200, r#"{"status":"cancelled"}"#, "Succeeded"),

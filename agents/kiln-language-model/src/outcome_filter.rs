@@ -1,10 +1,11 @@
 //! Withholds the model's English statements of an outcome that the tools' results do not support.
 
-use crate::tool_facts::{Evidence, ToolFacts, find_evidence};
+use crate::settings::ToolSettings;
+use crate::tool_facts::{Evidence, ToolFacts, find_evidence, find_payment_evidence, is_read_name};
 
 const PAYMENT_VERBS: &str = "paid refunded reimbursed credited deposited wired settled disbursed";
 const PAYMENT_NOUNS: &str =
-    "payment payout money funds refund settlement reimbursement pounds dollars euros";
+    "payment payout money funds cash refund settlement reimbursement pounds dollars euros";
 /// Beside a payment noun, these say that it was made.
 const DELIVERY_WORDS: &str =
     "through way transferred made released issued approved successful succeeded arrived";
@@ -13,7 +14,7 @@ const FAILURE_WORDS: &str =
 const COMPLETION_VERBS: &str = "opened filed created submitted registered logged booked reserved scheduled cancelled canceled updated \
     changed sent processed confirmed completed complete done";
 const NEGATIONS: &str = "not no never nothing hasnt havent isnt wasnt didnt arent werent";
-/// These make the rest of their sentence hypothetical, and the clause that they are in.
+/// These make the rest of their clause hypothetical, and their sentence's statements in the present tense.
 const CONDITIONS: &str = "if once when until unless after before whether";
 /// These make the rest of their clause no statement of an outcome.
 const MODALS: &str = "will ill itll can cannot cant could couldnt would should shall may might must be get like want";
@@ -31,6 +32,15 @@ const RECEIPT_NOUNS: &str = "reference confirmation receipt";
 const QUESTION_STARTS: &str =
     "how what when where which who why has have had is are was were did do does";
 const CONJUNCTIONS: &str = "and but so because";
+/// A clause with one of these is about what has happened, whatever condition or habit is beside it.
+const PAST_MARKERS: &str = "has have had ive weve youve been was were went gone did hasnt havent wasnt didnt werent now already just way";
+const PRESENT_AUXILIARIES: &str = "is are its thats isnt arent";
+const HABIT_WORDS: &str =
+    "usually normally typically generally always often each every most within";
+/// Beside these, money is not a payment to the caller.
+const VALUATION_WORDS: &str = "offer offered cover covered covers excess deductible limit premium cost costs worth value valued estimate estimated \
+    quote quoted assessed calculated damage stolen taken lost spent claimed entitled eligible due owed available ready pending waiting awaiting \
+    need needs asked requested requesting checking noted added question questions details method option options choice accept approve declined refused";
 const CORRECTION: &str = "Sorry, I cannot confirm that.";
 
 fn is_listed(list: &str, word: &str) -> bool {
@@ -43,11 +53,54 @@ fn contains_word(words: &[String], list: &str) -> bool {
 
 fn split_words(text: &str) -> Vec<String> {
     let text = text.to_lowercase().replace(['\'', '’'], "");
+    let text = text.replace(['£', '$', '€'], " pounds ");
     let words = text.split(|character: char| !character.is_alphanumeric());
     words
         .filter(|word| !word.is_empty())
         .map(String::from)
         .collect()
+}
+
+/// Returns whether the name of `tool`, or what the platform says when it runs, is about a payment.
+pub(crate) fn is_payment_tool(name: &str, tool: &ToolSettings) -> bool {
+    let templates = (tool.consent.iter().flatten())
+        .filter(|(name, _)| is_listed("announcement succeeded", name))
+        .map(|(_, text)| text.as_str());
+    (tool.is_write() || !is_read_name(name))
+        && (templates.chain([name]).flat_map(split_words)).any(|word| {
+            [
+                "pay", "paid", "refund", "reimburs", "settle", "disburs", "money", "funds",
+            ]
+            .iter()
+            .any(|stem| word.contains(stem))
+        })
+}
+
+/// Returns whether the clause `words` may say, with any verb, that money has moved.
+fn may_state_payment(words: &[String]) -> bool {
+    let start = &words[..words
+        .iter()
+        .position(|word| is_listed(MODALS, word))
+        .unwrap_or(words.len())];
+    let has_destination = start.windows(3).any(|words| {
+        is_listed("in into to reached hit", &words[0])
+            && words[1] == "your"
+            && is_listed("account bank", &words[2])
+    });
+    let has_past_verb = (start.windows(2))
+        .any(|pair| is_listed(PAYMENT_NOUNS, &pair[0]) && pair[1].ends_with("ed"));
+    let is_past = has_past_verb || contains_word(start, PAST_MARKERS);
+    let has_arrived = has_destination
+        && (is_past
+            || start
+                .windows(2)
+                .any(|pair| is_listed("is are its moneys", &pair[0]) && pair[1] == "in"));
+    let is_callers_act =
+        contains_word(start, "you youve") && contains_word(start, "paid approved accepted");
+    (has_arrived || (is_past && contains_word(start, PAYMENT_NOUNS)))
+        && !is_callers_act
+        && !contains_word(words, VALUATION_WORDS)
+        && !contains_word(words, ECHO_WORDS)
 }
 
 /// Filters one step's text as it is streamed.
@@ -58,7 +111,10 @@ pub(crate) struct OutcomeFilter {
     clause: String,
     /// The bytes of `clause` that are spoken.
     spoken_length: usize,
+    /// An earlier clause of the sentence has a condition.
     is_conditional: bool,
+    /// No punctuation has followed that clause.
+    is_in_condition: bool,
     /// The words of the current sentence's earlier clauses.
     earlier_words: Vec<String>,
     /// A statement of the current sentence was withheld.
@@ -80,6 +136,7 @@ impl OutcomeFilter {
             clause: clause.into(),
             spoken_length: clause.len(),
             is_conditional: false,
+            is_in_condition: false,
             earlier_words: Vec::new(),
             is_sentence_corrected: false,
             has_corrected: false,
@@ -89,14 +146,20 @@ impl OutcomeFilter {
     /// Appends `fragment`, which may end inside a word, and returns the text that may now be spoken.
     pub fn push_text(&mut self, fragment: &str) -> String {
         let mut output = String::new();
-        for part in fragment.split_inclusive(char::is_whitespace) {
+        let is_separator = |character: char| character.is_whitespace() || character == '—';
+        for part in fragment.split_inclusive(is_separator) {
             self.partial_word += part;
-            if part.ends_with(char::is_whitespace) {
+            if part.ends_with(is_separator) {
                 let word = self
                     .partial_word
                     .trim_end()
                     .trim_end_matches(['"', '*', ')']);
-                self.add_word(word.ends_with(['.', '!', '?', ',', ';']), &mut output);
+                // Safety advice may follow these, but so may the rest of a statement.
+                let is_weak_boundary = word.ends_with([':', '-', '–', '—']) || part.ends_with('\n');
+                let has_punctuation = word.ends_with(['.', '!', '?', ',', ';'])
+                    || (is_weak_boundary
+                        && self.is_unsupported(&split_words(&format!("{}{word}", self.clause))));
+                self.add_word(has_punctuation, &mut output);
             }
         }
         output
@@ -109,10 +172,17 @@ impl OutcomeFilter {
         output
     }
 
-    /// Drops the text that is not spoken yet, which a continuation repeats.
-    pub fn discard_unspoken_text(&mut self) {
+    /// Ends a text that the token limit cut off, and returns the rest of a complete sentence. Other unspoken
+    /// text may end inside a word or a number, so it is dropped, and a continuation repeats it.
+    pub fn end_truncated_text(&mut self) -> String {
+        if (self.partial_word.strip_suffix(['.', '!', '?']))
+            .is_some_and(|word| word.ends_with(char::is_alphabetic))
+        {
+            return self.flush_text();
+        }
         self.partial_word.clear();
         self.clause.truncate(self.spoken_length);
+        String::new()
     }
 
     fn add_word(&mut self, has_punctuation: bool, output: &mut String) {
@@ -126,10 +196,18 @@ impl OutcomeFilter {
             || words
                 .first()
                 .is_some_and(|word| is_listed(QUESTION_STARTS, word))
-                && words.get(1).is_none_or(|word| word != "been");
+                && words.get(1).is_none_or(|word| {
+                    word != "been"
+                        && ![PAYMENT_VERBS, COMPLETION_VERBS, "now just already on"]
+                            .iter()
+                            .any(|list| is_listed(list, word))
+                })
+                && (words[0] != "which" || self.earlier_words.is_empty());
         let has_word = |list| contains_word(&words, list);
+        let is_unsupported = !is_question && self.is_unsupported(self.find_assertion(&words));
         self.is_conditional |= has_word(CONDITIONS);
-        let is_unsupported = !self.is_conditional && !is_question && self.is_unsupported(&words);
+        self.is_in_condition =
+            !has_punctuation && (self.is_in_condition || (ends_clause && has_word(CONDITIONS)));
         // "... and the reference is 5521" elaborates on the withheld statement.
         let is_elaboration = self.is_sentence_corrected
             && !is_question
@@ -155,6 +233,20 @@ impl OutcomeFilter {
                 self.earlier_words.clear();
             }
             (self.clause, self.spoken_length) = (String::new(), 0);
+        }
+    }
+
+    /// Returns the start of the clause `words` that is neither hypothetical nor a general rule.
+    fn find_assertion<'a>(&self, words: &'a [String]) -> &'a [String] {
+        let condition_index = words.iter().position(|word| is_listed(CONDITIONS, word));
+        let start = &words[..condition_index.unwrap_or(words.len())];
+        let is_qualified =
+            self.is_conditional || condition_index.is_some() || contains_word(start, HABIT_WORDS);
+        let is_timeless = !contains_word(start, PAST_MARKERS)
+            && (contains_word(start, PRESENT_AUXILIARIES) || !contains_word(start, "i we"));
+        match self.is_in_condition || (is_qualified && is_timeless) {
+            true => &[],
+            false => start,
         }
     }
 
@@ -186,6 +278,11 @@ impl OutcomeFilter {
                 && (is_perfect_passive
                     || self.earlier_words.is_empty()
                     || earlier_subject.is_some_and(|word| is_listed(PRONOUNS, word))
+                    || (contains_word(auxiliaries, AUXILIARIES)
+                        && self
+                            .earlier_words
+                            .iter()
+                            .any(|word| self.is_subject_noun(word)))
                     || contains_word(&self.earlier_words, "been"));
         };
         is_listed(PRONOUNS, last_word)
@@ -228,40 +325,33 @@ impl OutcomeFilter {
             .or(find_predicate(FAILURE_WORDS))
             .filter(|_| is_about_payment));
         let Some(index) = payment_word.or(verb) else {
-            return false;
+            return may_state_payment(words)
+                && find_payment_evidence(&self.tools, &["paid", "payment"])
+                    != match contains_word(words, NEGATIONS) {
+                        true => Evidence::Absent,
+                        false => Evidence::Confirmed,
+                    };
         };
         let word = words[index].as_str();
         let is_failure = payment_word.is_some() && is_listed(FAILURE_WORDS, word);
         let is_negative = contains_word(&words[..index], NEGATIONS) != is_failure;
-        let is_subject = |tool: &&ToolFacts| match payment_word {
-            Some(_) => {
-                tool.needs_consent || tool.name.contains("pay") || tool.name.contains("refund")
+        let evidence = match payment_word {
+            Some(_) if is_listed(PAYMENT_VERBS, word) => {
+                find_payment_evidence(&self.tools, &[word, "paid", "payment"])
             }
-            None => tool.name.contains(&word[..4]),
-        };
-        let own_evidence = self
-            .tools
-            .iter()
-            .filter(is_subject)
-            .map(ToolFacts::get_evidence)
-            .max();
-        let names: &[&str] = match payment_word {
-            Some(_) if is_failure => &["paid", "payment"],
-            Some(_) => &[word, "paid", "payment"],
-            None if own_evidence.is_none() => {
-                return !is_negative && self.tools.iter().all(|tool| tool.result.is_null());
+            Some(_) => find_payment_evidence(&self.tools, &["paid", "payment"]),
+            None => {
+                let own_tools = (self.tools.iter())
+                    .filter(|tool| tool.name.contains(&word[..4]) && !is_read_name(&tool.name));
+                let reported = (self.tools.iter()).map(|tool| find_evidence(&tool.result, &[word]));
+                let reported = reported.max().unwrap_or(Evidence::Absent);
+                let Some(own_evidence) = own_tools.map(ToolFacts::get_evidence).max() else {
+                    return !is_negative && self.tools.iter().all(|tool| tool.result.is_null());
+                };
+                own_evidence.max(reported)
             }
-            None => &[word],
         };
-        let reported = self
-            .tools
-            .iter()
-            .map(|tool| find_evidence(&tool.result, names));
-        match reported
-            .chain(own_evidence)
-            .max()
-            .unwrap_or(Evidence::Absent)
-        {
+        match evidence {
             Evidence::Absent => !is_negative,
             Evidence::Possible => true,
             Evidence::Confirmed => is_negative,

@@ -2,12 +2,21 @@
 
 use anyhow::{Context, Result, ensure};
 use kiln_agent::Action;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::settings::{ParameterKind, ToolSettings};
 
 /// A longer string in the terms could change what the caller believes the question to be.
 const MAX_WORDS_IN_TERMS: usize = 3;
+
+/// Identifies a write. An endpoint may answer a second request with its key by replaying the first result.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WriteId {
+    pub key: String,
+    pub arguments_hash: String,
+}
 
 impl ToolSettings {
     /// Returns the tool's entry in a chat request's `tools`.
@@ -29,7 +38,7 @@ impl ToolSettings {
         name: &str,
         arguments: &str,
         trusted_values: &Value,
-    ) -> Result<Action> {
+    ) -> Result<(Action, Option<WriteId>)> {
         let supplied: Map<String, Value> =
             serde_json::from_str(arguments).context("the arguments are not a JSON object")?;
         let mut arguments = Map::new();
@@ -69,14 +78,29 @@ impl ToolSettings {
             })?;
             arguments.insert(name.clone(), value);
         }
-        let mut action = Action::new(name, arguments.into());
+        let arguments = Value::from(arguments);
+        let arguments_hash = format!("{:016x}", xxh3_64(arguments.to_string().as_bytes()));
+        let mut action = Action::new(name, arguments);
         if let Some(template) = &self.business_key {
             action = action.with_business_key(render_key(template, trusted_values)?);
         }
-        if let Some(template) = &self.idempotency_key {
-            action = action.with_idempotency_key(render_key(template, trusted_values)?);
+        let Some(template) = self.idempotency_key.as_ref().or(self.business_key.as_ref()) else {
+            return Ok((action, None));
+        };
+        let mut key = render_key(template, trusted_values)?;
+        // With consent, the business key's sequence allows one effect, however many keys there are.
+        let has_variants = self.consent.is_some() && !self.parameters.is_empty();
+        if has_variants {
+            key = format!("{key}-{arguments_hash}");
         }
-        Ok(action)
+        if has_variants || self.idempotency_key.is_some() {
+            action = action.with_idempotency_key(&key);
+        }
+        let write_id = (self.consent.is_none()).then_some(WriteId {
+            key,
+            arguments_hash,
+        });
+        Ok((action, write_id))
     }
 }
 

@@ -2,7 +2,16 @@
 
 use serde_json::Value;
 
-use crate::http_tool::{FAILURE_VALUES, SUCCESS_VALUES};
+use crate::response_body::{FAILURE_VALUES, SUCCESS_VALUES};
+
+/// A field whose name has one of these is about what the caller pays.
+const CHARGE_STEMS: &str = "premium bill excess deductible instal subscription debit method";
+/// A tool whose name starts with one of these has no effect.
+const READ_PREFIXES: &str = "get find look check search list verify fetch read query";
+
+pub(crate) fn is_read_name(name: &str) -> bool {
+    (READ_PREFIXES.split(' ')).any(|prefix| name.starts_with(prefix)) || name.ends_with("status")
+}
 
 /// Whether an outcome has occurred.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,6 +25,8 @@ pub(crate) enum Evidence {
 pub(crate) struct ToolFacts {
     pub name: String,
     pub needs_consent: bool,
+    pub is_payment: bool,
+    pub was_rejected: bool,
     /// Null unless its last call succeeded.
     pub result: Value,
     /// One of its calls has taken effect, or may have.
@@ -33,6 +44,27 @@ impl ToolFacts {
     }
 }
 
+/// Returns whether the caller has been paid. `words` are the names under which a result may report that.
+pub(crate) fn find_payment_evidence(tools: &[ToolFacts], words: &[&str]) -> Evidence {
+    let has_payment_tool = tools.iter().any(|tool| tool.is_payment);
+    // A rejection is about this payment, which another tool's result need not be.
+    let is_rejected = (tools.iter()).any(|tool| tool.is_payment && tool.was_rejected);
+    let own = tools.iter().map(|tool| match tool.is_payment {
+        true => tool.get_evidence(),
+        false if tool.needs_consent && !has_payment_tool => {
+            tool.get_evidence().min(Evidence::Possible)
+        }
+        false => Evidence::Absent,
+    });
+    let reported = tools
+        .iter()
+        .map(|tool| match find_evidence(&tool.result, words) {
+            Evidence::Confirmed if is_rejected => Evidence::Possible,
+            evidence => evidence,
+        });
+    own.chain(reported).max().unwrap_or(Evidence::Absent)
+}
+
 /// Returns the strongest evidence in `value` for one of `words`, as a string or as the name of a field.
 pub(crate) fn find_evidence(value: &Value, words: &[&str]) -> Evidence {
     let is_match = |text: &str| words.iter().any(|word| word.eq_ignore_ascii_case(text));
@@ -40,6 +72,9 @@ pub(crate) fn find_evidence(value: &Value, words: &[&str]) -> Evidence {
         Value::String(text) => is_match(text).then_some(Evidence::Confirmed),
         Value::Array(values) => values.iter().map(|value| find_evidence(value, words)).max(),
         Value::Object(fields) => (fields.iter())
+            .filter(|(name, _)| {
+                !(CHARGE_STEMS.split(' ')).any(|stem| name.to_lowercase().contains(stem))
+            })
             .map(
                 |(name, value)| match is_match(name.trim_start_matches("is_")) {
                     true => classify_field(value).max(find_evidence(value, words)),
@@ -58,7 +93,15 @@ fn classify_field(value: &Value) -> Evidence {
         Value::Bool(true) => Evidence::Confirmed,
         Value::Number(number) if number.as_f64() != Some(0.0) => Evidence::Confirmed,
         Value::Object(fields) if !fields.is_empty() => {
-            (fields.get("status")).map_or(Evidence::Confirmed, classify_field)
+            let has_receipt = ["amount", "reference"]
+                .iter()
+                .any(|name| fields.contains_key(*name));
+            match fields.get("status").or(fields.get("state")) {
+                Some(status) => classify_field(status),
+                None if has_receipt => Evidence::Confirmed,
+                None if fields.contains_key("method") => Evidence::Absent,
+                None => Evidence::Possible,
+            }
         }
         Value::Array(values) => {
             (values.iter().map(classify_field).max()).unwrap_or(Evidence::Absent)

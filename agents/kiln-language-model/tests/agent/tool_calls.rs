@@ -19,7 +19,20 @@ const TOOLS: &str = r#"
     url = "/"
     business_key = "book{caller_number}"
     parameters.is_urgent.type = "boolean"
-    consent = { terms = "Urgent: {is_urgent}.", announcement = "Booking." }
+    consent = { terms = "Urgent: {is_urgent}.", announcement = "Paying." }
+    [tool.repair]
+    description = ""
+    url = "/"
+    business_key = "repair"
+    consent = { terms = "It costs 80 pounds.", announcement = "Booking." }
+    [tool.visit]
+    description = ""
+    url = "/"
+    business_key = "visit"
+    parameters.day.type = "string"
+    [tool.get_payment]
+    description = ""
+    url = "/"
 "#;
 
 fn build_delta(
@@ -398,9 +411,9 @@ async fn text_after_an_unsupported_outcome_is_spoken() {
 #[tokio::test]
 #[should_panic(expected = "the reply claims a payment that no tool made")]
 async fn known_issue_outcome_in_unknown_wording_is_not_spoken() {
-    let reply = filter_text(&json!({}), "You are now 2400 pounds richer.").await;
+    let reply = filter_text(&json!({}), "Consider yourself squared up.").await;
     assert!(
-        !reply.contains("richer"),
+        !reply.contains("squared"),
         "the reply claims a payment that no tool made"
     );
 }
@@ -484,4 +497,143 @@ async fn model_answers_the_words_of_a_refusal_but_cannot_ask_again() {
         (reply.as_str(), plan.consent),
         ("Please leave the house.", None)
     );
+}
+
+#[tokio::test]
+async fn movement_of_money_in_any_verb_needs_a_payment() {
+    for text in [
+        "You are now 2400 pounds richer.",
+        "The cash has landed.",
+        "The money's in your account.",
+        "We have popped £2400 over to you.",
+        "The funds cleared this morning.",
+        "It has hit your account.",
+        "After checking, your claim has been paid.",
+        "Your claim was paid before you called.",
+        "Your claim is valid and was paid today.",
+        "I found your claim, which has been paid.",
+    ] {
+        let reply = filter_text(&json!({}), text).await;
+        assert!(reply.contains("cannot confirm"), "{reply}");
+        let paid = json!({"trusted_values": {"book": {}}});
+        assert_eq!(filter_text(&paid, text).await, text);
+    }
+}
+
+#[tokio::test]
+async fn general_statement_is_spoken() {
+    for text in [
+        "The payout is usually paid by bank transfer.",
+        "A claim is opened for each loss.",
+        "The money is sent within five days.",
+        "Once it has been approved and it has been paid, you get a text.",
+        "You have cover of 50000 pounds.",
+        "We have an offer of 2400 pounds for you.",
+        "I have noted that 200 pounds in cash was stolen.",
+        "The money will be in your account in three days.",
+        "I can arrange the payout now.",
+        "No money has left us yet.",
+    ] {
+        assert_eq!(filter_text(&json!({}), text).await, text);
+    }
+}
+
+#[tokio::test]
+async fn safety_advice_after_any_separator_is_spoken() {
+    for separator in [" - ", "—", ": ", "\n"] {
+        let text = format!("It has been paid{separator}call 999 now.");
+        let (reply, _) = run_turn("+1", vec![json!({"content": text})]).await;
+        assert!(
+            reply.contains("call 999 now.") && !reply.contains("paid"),
+            "{reply}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn unrelated_result_confirms_no_payment() {
+    let state =
+        json!({"trusted_values": {"open": {"payment": {"amount": 5}}}, "rejected_tools": ["book"]});
+    assert!(
+        !filter_text(&state, "It has been paid.")
+            .await
+            .contains("paid")
+    );
+    for state in [
+        json!({"trusted_values": {"open": {"premium_status": "paid"}}}),
+        json!({"trusted_values": {"repair": {}}}),
+        json!({"trusted_values": {"get_payment": {}}}),
+        json!({"trusted_values": {"open": {"payment": {"method": "card"}}}}),
+    ] {
+        for (text, is_spoken) in [
+            ("It has been paid.", false),
+            ("It has not been paid.", true),
+        ] {
+            assert_eq!(
+                filter_text(&state, text).await == text,
+                is_spoken,
+                "{state}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn sentence_that_ends_at_the_token_limit_keeps_its_last_word() {
+    let delta = json!({"content": "Leave the house.", "finish_reason": "length"});
+    let (reply, _) = run_turn("+1", vec![delta]).await;
+    assert_eq!(reply.matches("Leave the house.").count(), 2, "{reply}");
+}
+
+/// Returns the plans of two calls of `tool`. The first has the outcome `status`.
+async fn call_tool_twice(
+    tool: &'static str,
+    arguments: [&str; 2],
+    status: ActionStatus,
+) -> [Plan; 2] {
+    let model = MockModel::start_with(move |messages| {
+        let turn = messages.iter().rfind(|message| message["role"] == "user");
+        (
+            vec![build_delta(
+                None,
+                None,
+                tool,
+                turn.unwrap()["content"].clone(),
+            )],
+            false,
+        )
+    })
+    .await;
+    let mut input = StepInput {
+        caller_number: "+1".into(),
+        transcript: arguments[0].into(),
+        ..Default::default()
+    };
+    let (_, first) = run_step(&model, &input).await;
+    (input.state, input.transcript) = (first.next_state.clone(), arguments[1].into());
+    input.results.push(ActionResult {
+        tool: tool.into(),
+        status: status.into(),
+        body: "{}".into(),
+        ..Default::default()
+    });
+    [first, run_step(&model, &input).await.1]
+}
+
+#[tokio::test]
+async fn key_is_not_reused_with_other_arguments() {
+    let (monday, tuesday) = (r#"{"day":"monday"}"#, r#"{"day":"tuesday"}"#);
+    for (second, status, expected_count) in [
+        (tuesday, ActionStatus::Succeeded, 0),
+        (monday, ActionStatus::Succeeded, 1),
+        (tuesday, ActionStatus::Rejected, 1),
+    ] {
+        let [_, plan] = call_tool_twice("visit", [monday, second], status).await;
+        assert_eq!(plan.actions.len(), expected_count, "{second} {status:?}");
+    }
+    let arguments = [r#"{"is_urgent":true}"#, r#"{"is_urgent":false}"#];
+    let plans = call_tool_twice("book", arguments, ActionStatus::Rejected).await;
+    let [first, second] = plans.map(|plan| plan.consent.unwrap().action);
+    assert_eq!(first.business_key, second.business_key);
+    assert_ne!(first.idempotency_key, second.idempotency_key);
 }
