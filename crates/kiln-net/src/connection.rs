@@ -18,10 +18,12 @@ use crate::handshake::negotiate_version;
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 use crate::socket::read_packet_totals;
+use crate::tls::has_worker_certificate;
 
 const MAX_HELLO_BYTES: usize = 1024;
 /// A connection yields to the others after reading this much.
 const READ_BUDGET_BYTES: usize = 4 << 20;
+const WORKER_SERVICES: [Service; 3] = [Service::Worker, Service::Directory, Service::Status];
 
 /// Returns the limits on one message and on the queued messages of a connection, in bytes.
 pub(crate) fn get_limits(service: Option<Service>) -> (usize, usize) {
@@ -56,6 +58,7 @@ pub(crate) struct Receiver {
     /// This side opened the connection, and the `HelloReply` has not arrived yet.
     pub(crate) is_connecting: bool,
     cluster_id: Option<Arc<ClusterId>>,
+    has_worker_certificate: bool,
     unsent_reply: Option<HelloReply>,
     inbox: Inbox,
 }
@@ -79,7 +82,15 @@ impl Receiver {
     fn handle_hello(&mut self, payload: Bytes) -> io::Result<Event> {
         let hello = Hello::decode(payload).map_err(to_invalid_data)?;
         let service = Service::try_from(hello.service).map_err(to_invalid_data)?;
-        let version = negotiate_version(&hello, self.cluster_id.as_deref());
+        let version = if self.has_worker_certificate && !WORKER_SERVICES.contains(&service) {
+            Err(format!(
+                "{:?} has a worker's certificate, which cannot use {}; give it the other `node.pem` and `node.key`",
+                hello.name,
+                service.as_str_name()
+            ))
+        } else {
+            negotiate_version(&hello, self.cluster_id.as_deref())
+        };
         self.unsent_reply = hello.min_protocol_version.map(|_| HelloReply {
             result: Some(version.clone().map_or_else(
                 hello_reply::Result::Refusal,
@@ -133,6 +144,7 @@ impl Connection {
                 service,
                 is_connecting: service.is_some(),
                 cluster_id,
+                has_worker_certificate: false,
                 unsent_reply: None,
                 inbox: Inbox::new(get_limits(service).0),
             },
@@ -299,6 +311,9 @@ fn decrypt_input(
             .process_new_packets()
             .map_err(to_invalid_data)?
             .plaintext_bytes_to_read();
+        if receiver.service.is_none() {
+            receiver.has_worker_certificate = has_worker_certificate(session);
+        }
         let mut reader = session.reader();
         while available > 0 {
             let plaintext = reader.fill_buf()?;

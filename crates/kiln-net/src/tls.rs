@@ -15,6 +15,9 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use crate::Error;
 
 const NODE_NAME: &str = "kiln-node";
+/// The name in a certificate that reaches only the services that a worker needs.
+const WORKER_NAME: &str = "kiln-worker-only";
+const WORKER_DIRECTORY: &str = "worker";
 const AUTHORITY_FILE: &str = "ca.pem";
 const CERTIFICATE_FILE: &str = "node.pem";
 const KEY_FILE: &str = "node.key";
@@ -124,46 +127,72 @@ impl Tls {
     }
 }
 
-/// Writes a new authority's certificate and a node certificate and key to `directory`.
+/// Returns whether the peer of `session` has presented a worker's certificate.
+pub(crate) fn has_worker_certificate(session: &rustls::Connection) -> bool {
+    let name = ServerName::try_from(WORKER_NAME).expect("WORKER_NAME is a valid DNS name");
+    (session.peer_certificates().and_then(<[_]>::first))
+        .and_then(|leaf| rustls::server::ParsedCertificate::try_from(leaf).ok())
+        .is_some_and(|leaf| rustls::client::verify_server_name(&leaf, &name).is_ok())
+}
+
+/// Writes a new authority's certificate and a node certificate and key to `directory`, and the same
+/// files for workers to its subdirectory `worker`.
 ///
 /// Existing files are never overwritten. The authority's key is discarded.
 pub fn generate_certificates(directory: &Path) -> Result<(), Error> {
-    let files = with_path(directory, create_pem_files())?;
-    with_path(directory, std::fs::create_dir_all(directory))?;
-    for (name, contents) in files {
-        let path = directory.join(name);
-        let file = std::fs::File::options()
-            .write(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(&path);
-        with_path(
-            &path,
-            file.and_then(|mut file| file.write_all(contents.as_bytes())),
-        )?;
+    use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+
+    let authority = with_path(directory, create_authority())?;
+    for (directory, subject, usages) in [
+        (directory, NODE_NAME, vec![ServerAuth, ClientAuth]),
+        (
+            &directory.join(WORKER_DIRECTORY),
+            WORKER_NAME,
+            vec![ClientAuth],
+        ),
+    ] {
+        with_path(directory, std::fs::create_dir_all(directory))?;
+        for (name, contents) in with_path(directory, create_pem_files(&authority, subject, usages))?
+        {
+            let path = directory.join(name);
+            let file = std::fs::File::options()
+                .write(true)
+                .create_new(true)
+                .mode(0o600)
+                .open(&path);
+            with_path(
+                &path,
+                file.and_then(|mut file| file.write_all(contents.as_bytes())),
+            )?;
+        }
     }
     Ok(())
 }
 
-fn create_pem_files() -> Result<[(&'static str, String); 3], rcgen::Error> {
+type Authority = rcgen::CertifiedIssuer<'static, rcgen::KeyPair>;
+
+fn create_authority() -> Result<Authority, rcgen::Error> {
     let mut parameters = rcgen::CertificateParams::default();
     parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
     let authority_name = format!("Kiln cluster {:016x}", rand::random::<u64>());
     parameters
         .distinguished_name
         .push(rcgen::DnType::CommonName, authority_name);
-    let authority = rcgen::CertifiedIssuer::self_signed(parameters, rcgen::KeyPair::generate()?)?;
+    Authority::self_signed(parameters, rcgen::KeyPair::generate()?)
+}
 
-    let mut parameters = rcgen::CertificateParams::new([NODE_NAME.to_owned()])?;
+fn create_pem_files(
+    authority: &Authority,
+    subject: &str,
+    usages: Vec<rcgen::ExtendedKeyUsagePurpose>,
+) -> Result<[(&'static str, String); 3], rcgen::Error> {
+    let mut parameters = rcgen::CertificateParams::new([subject.to_owned()])?;
     parameters
         .distinguished_name
-        .push(rcgen::DnType::CommonName, NODE_NAME);
-    parameters.extended_key_usages = vec![
-        rcgen::ExtendedKeyUsagePurpose::ServerAuth,
-        rcgen::ExtendedKeyUsagePurpose::ClientAuth,
-    ];
+        .push(rcgen::DnType::CommonName, subject);
+    parameters.extended_key_usages = usages;
     let key = rcgen::KeyPair::generate()?;
-    let certificate = parameters.signed_by(&key, &authority)?;
+    let certificate = parameters.signed_by(&key, authority)?;
     Ok([
         (AUTHORITY_FILE, authority.pem()),
         (CERTIFICATE_FILE, certificate.pem()),

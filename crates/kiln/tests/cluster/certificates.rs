@@ -1,6 +1,10 @@
 //! Mutual TLS certificates of a running cluster.
 
+use std::time::Duration;
+
 use kiln_cluster::ClusterConfig;
+use kiln_net::BlockingConnection;
+use kiln_protocol::node::Service;
 
 use crate::directory::{ClusterDirectory, wait_until};
 use crate::operation::{read_pid, read_status};
@@ -76,16 +80,12 @@ fn reload_refuses_to_replace_a_valid_authority_in_one_step() {
 }
 
 #[test]
-#[should_panic(expected = "the log replicas answer a worker's key")]
-fn known_issue_key_of_a_worker_cannot_read_the_call_log() {
+fn key_of_a_worker_cannot_read_the_call_log() {
     let directory = ClusterDirectory::new();
     directory.read_output("cluster certificates tls");
     directory.read_output(&build_start_command(&directory));
     // The files that a worker's host receives.
-    run_script(
-        &directory,
-        "mkdir worker; cp tls/ca.pem tls/node.pem tls/node.key worker",
-    );
+    run_script(&directory, "cp -r tls/worker worker");
     let config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
     let mut access = config.load_access().unwrap();
     access.tls = Some(kiln_net::Tls::load(&directory.0.path().join("worker")).unwrap());
@@ -94,4 +94,32 @@ fn known_issue_key_of_a_worker_cannot_read_the_call_log() {
         (0..5).all(|_| reader.list_live_calls().unwrap().unavailable_groups == [0]),
         "the log replicas answer a worker's key"
     );
+    let controller = access
+        .seeds
+        .iter()
+        .find(|seed| seed.name == "controller-z0m0-0");
+    for service in [Service::Log, Service::Ingest, Service::Admin] {
+        wait_until(|| {
+            BlockingConnection::open(&controller.unwrap().address, service, &access)
+                .and_then(|mut connection| connection.receive_bytes(Duration::from_secs(1)))
+                .is_err_and(|error| error.to_string().contains("a worker's certificate"))
+        });
+    }
+
+    let mut file = config.file.clone();
+    file.tls_directory = Some(directory.0.path().join("worker"));
+    file.hosts[0].name = "external".into();
+    file.save(&config.resolve_path("worker.toml".as_ref()))
+        .unwrap();
+    let mut worker = directory
+        .spawn_command("worker --stage=tts --name=tts-external-0 --config=.kiln/worker.toml");
+    wait_until(|| {
+        let address = controller.unwrap().address.as_str();
+        (kiln_net::fetch_statuses([address], &access, Duration::from_secs(1)).into_iter())
+            .flatten()
+            .flatten()
+            .any(|status| status.workers.contains_key("tts-external-0"))
+    });
+    worker.kill().unwrap();
+    worker.wait().unwrap();
 }
