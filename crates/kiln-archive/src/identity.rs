@@ -25,6 +25,13 @@ pub(crate) struct Identity {
     checked_at: Mutex<Option<Instant>>,
 }
 
+impl Settings {
+    /// Returns whether a configured `directory` lacks its marker.
+    pub fn is_unmounted(&self) -> bool {
+        self.must_exist && !self.directory.join(MARKER_PATH).exists()
+    }
+}
+
 impl Archive {
     /// Opens the archive and [initializes](Self::initialize) it.
     pub fn create(settings: &Settings) -> Result<Self, Error> {

@@ -1,6 +1,6 @@
 //! Derives the cluster's identity from its archive, so that it needs no setting and no master.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use kiln_archive::{Archive, S3Settings, Settings};
@@ -8,15 +8,39 @@ use kiln_protocol::node::ClusterId;
 
 use super::ClusterConfig;
 
+/// In the data directory: the last id that this host read from the archive's directory, and that path.
+const SAVED_ID_FILE: &str = "cluster-id";
+
 impl ClusterConfig {
     /// Gives a configured directory that holds only its marker an id. Nodes that started without one
-    /// would join any cluster whose directory has the same path.
+    /// would join any cluster whose directory has the same path, so the host also saves it.
     pub fn assign_archive_id(&self) -> Result<()> {
         let settings = self.load_archive_settings()?;
         if settings.s3.is_none() && settings.must_exist {
             Archive::open(&settings)?.initialize_if_empty()?;
+            if let Err(error) = self.save_mounted_id(&settings) {
+                tracing::info!("cannot save `{SAVED_ID_FILE}`: {error:#}");
+            }
         }
         Ok(())
+    }
+
+    fn save_mounted_id(&self, settings: &Settings) -> Result<()> {
+        if let Some(id) = read_mounted_id(settings)
+            && self.read_saved_id(settings) != Some(id)
+        {
+            self.create_data_directories()?;
+            let file = tempfile::NamedTempFile::new_in(self.get_data_path(""))?;
+            std::fs::write(&file, format!("{id:016x} {}", settings.directory.display()))?;
+            file.persist(self.get_data_path(SAVED_ID_FILE))?;
+        }
+        Ok(())
+    }
+
+    fn read_saved_id(&self, settings: &Settings) -> Option<u64> {
+        let text = std::fs::read_to_string(self.get_data_path(SAVED_ID_FILE)).ok()?;
+        let (id, path) = text.split_once(' ')?;
+        (u64::from_str_radix(id, 16).ok()).filter(|_| settings.directory == Path::new(path))
     }
 
     /// Sends no request to S3: a node must start during an outage, and gateways need no credentials.
@@ -31,7 +55,10 @@ impl ClusterConfig {
                 archive_location: PathBuf::from_iter(settings.directory.components())
                     .display()
                     .to_string(),
-                archive_id: read_mounted_id(&settings),
+                archive_id: match settings.is_unmounted() {
+                    true => self.read_saved_id(&settings),
+                    false => read_mounted_id(&settings),
+                },
             },
         })
     }

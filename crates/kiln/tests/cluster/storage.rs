@@ -330,14 +330,37 @@ fn call_of_a_removed_log_group_is_listed_and_is_archived_after_a_supervisor_cras
 }
 
 #[test]
+fn host_that_has_lost_the_mount_is_refused_by_another_cluster_with_its_archive_path() {
+    assert_unmounted_host_is_refused(true);
+}
+
+#[test]
 #[should_panic(expected = "the other cluster's controller answers")]
-fn known_issue_host_without_the_mount_is_refused_by_another_cluster_with_its_archive_path() {
+fn known_issue_host_that_never_had_the_mount_is_refused_by_another_cluster_with_its_archive_path() {
+    assert_unmounted_host_is_refused(false);
+}
+
+fn assert_unmounted_host_is_refused(was_mounted: bool) {
     let directory = ClusterDirectory::new();
     run_script(&directory, "mkdir shared");
     let path = directory.0.path().join("shared");
     let _ports = directory.write_config(&[&format!("archive.directory={}", path.display())]);
+    let config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
+    let load_id = || config.load_access().unwrap().id.unwrap().archive_id;
+    if was_mounted {
+        run_script(&directory, "touch shared/kiln-archive");
+        config.assign_archive_id().unwrap();
+        let mounted_id = load_id();
+        run_script(&directory, "rm -r shared/*");
+        assert_eq!(load_id(), mounted_id);
+    }
     let unmounted = kiln_cluster::Cluster::load(&directory.get_config_path()).unwrap();
     run_script(&directory, "touch shared/kiln-archive");
+    assert_eq!(
+        load_id(),
+        None,
+        "a new archive must not inherit the saved id"
+    );
     let mut node = directory.spawn_command("controller --name=controller-z0m0-0");
     wait_until(|| read_status(&directory).1.contains("not ready"));
     let has_answered = (0..20).any(|_| !unmounted.fetch_status().unwrap().members.is_empty());
