@@ -6,6 +6,6 @@
 
 **Fix.** They are not exempt if a secret's name introduces them, or if they are part of a card's number near a payment keyword.
 
-**Cost.** A caller's "account number" for her policy is masked in her call. The label stays in search results, because executions find her other calls by it.
+**Cost.** A caller's "account number" for her policy is masked in her call. The label stays in the [search index](search-showed-card-digits.md), because executions find her other calls by it.
 
 **Test.** `card_digits_that_verify_as_a_policy_are_masked` and `number_in_the_policy_label_is_masked_only_if_the_caller_named_it_as_a_secret`.

@@ -4,4 +4,6 @@
 
 **Fix.** Near a payment keyword, three or more digits and homophones in a row are a number. After a secret's name, two recognized digits are enough.
 
-**Cost.** Such a run is masked even if it is ordinary speech. A number with fewer stays audible: silencing whatever follows "account number" would hide "is wrong" from an approver. **Test.** `digits_that_are_recognized_as_other_words_are_masked` and `named_secret_with_a_misrecognized_digit_is_masked`.
+With fewer, no word list helps. So an utterance that names a secret, and the words that follow or answer it, are treated like speech without a transcript: silent, except where an approver must review them. Their text stays readable, so "my account number is wrong" is not hidden.
+
+**Cost.** Ordinary speech in those positions is masked or silent. A number that has neither a name nor recognized digits stays audible. **Test.** `named_secret_whose_digits_are_all_misrecognized_is_silenced`, `digits_that_are_recognized_as_other_words_are_masked` and `named_secret_with_a_misrecognized_digit_is_masked`.

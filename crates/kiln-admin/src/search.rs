@@ -12,10 +12,10 @@ use kiln_protocol::CallId;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::detail::{format_enum_name, to_milliseconds};
+use crate::detail::{decode_records, format_enum_name, to_milliseconds};
 use crate::index::{CallerNumber, LabelValue, MAX_UNIX_MS, NationalNumber, Term, list_terms};
-use crate::masking::mask_summary;
-use crate::{Admin, Error, to_timestamp, to_unix_ms};
+use crate::masking::{mask_call_labels, mask_summary};
+use crate::{Admin, Error, Role, to_timestamp, to_unix_ms};
 
 const MAX_LIMIT: u32 = 100_000;
 /// A listing costs the replicas time for each call, so it is reused for this long for each call:
@@ -198,6 +198,22 @@ impl Admin {
             !is_erased || terms.is_empty()
         });
         self.clear_resolved_flags(&mut list.calls);
+        Ok(list)
+    }
+
+    /// Like [`Self::search_calls`], as an operator with `role` may see it. A label's value alone does
+    /// not show that the caller gave it as a card's number, so this reads each call that may have one.
+    pub fn search_calls_as(&self, query: &CallQuery, role: Role) -> Result<CallList, Error> {
+        let mut list = self.search_calls(query)?;
+        if role != Role::Administrator {
+            list.calls = self.reader.archive().map_concurrently(&list.calls, |call| {
+                let read_records = || decode_records(&self.read_log(call.id).ok()?.records).ok();
+                CallListing {
+                    labels: mask_call_labels(&call.labels, read_records),
+                    ..call.clone()
+                }
+            });
+        }
         Ok(list)
     }
 

@@ -95,7 +95,11 @@ async fn get_overview(State(console): Shared) -> Json<Value> {
     Json(response)
 }
 
-async fn search_calls(console: Shared, Query(parameters): Parameters) -> Response {
+async fn search_calls(
+    console: Shared,
+    session: Extension<Session>,
+    Query(parameters): Parameters,
+) -> Response {
     run_blocking(console, move |console| {
         let mut query = CallQuery::default();
         for (name, value) in parameters {
@@ -109,7 +113,10 @@ async fn search_calls(console: Shared, Query(parameters): Parameters) -> Respons
                 _ => return Err(reject_parameter(&name)),
             }
         }
-        console.admin.search_calls(&query).map(Json)
+        console
+            .admin
+            .search_calls_as(&query, session.role)
+            .map(Json)
     })
     .await
 }

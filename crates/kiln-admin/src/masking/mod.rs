@@ -8,6 +8,7 @@ mod speech;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kiln_agent::spoken::{find_amounts, split_words};
@@ -141,6 +142,19 @@ impl Mask {
     /// Returns whether `text` repeats a secret.
     pub fn has_secret(&self, text: &str) -> bool {
         (self.mask_text(text, Topic::Unknown, Scope::Secrets)).is_some()
+    }
+
+    fn mask_label_values<'a>(
+        &self,
+        labels: impl IntoIterator<Item = (&'a String, &'a mut String)>,
+        scope: Scope,
+    ) {
+        for (key, value) in labels {
+            let mut data = Value::from(value.as_str());
+            if self.mask_data(&mut data, find_key_topic(key, Topic::Unknown), scope) {
+                *value = data.as_str().unwrap_or(PLACEHOLDER).to_owned();
+            }
+        }
     }
 
     fn add_label(&mut self, key: &str, value: &str) {
@@ -352,14 +366,21 @@ pub(crate) fn mask_summary(summary: &mut kiln_archive::CallSummary) {
 
 /// Masks the values that their key or their checksum identifies as a card or bank number.
 pub(crate) fn mask_labels<'a>(labels: impl IntoIterator<Item = (&'a String, &'a mut String)>) {
-    for (key, value) in labels {
-        let mut data = Value::from(value.as_str());
-        if Mask::default().mask_data(
-            &mut data,
-            find_key_topic(key, Topic::Unknown),
-            Scope::Secrets,
-        ) {
-            *value = data.as_str().unwrap_or(PLACEHOLDER).to_owned();
-        }
+    Mask::default().mask_label_values(labels, Scope::Secrets);
+}
+
+/// Returns `labels` without their call's secrets, or without any digits if `read_records` fails.
+pub(crate) fn mask_call_labels(
+    labels: &BTreeMap<String, String>,
+    read_records: impl FnOnce() -> Option<Vec<Record>>,
+) -> BTreeMap<String, String> {
+    let mut masked = labels.clone();
+    Mask::default().mask_label_values(&mut masked, Scope::AllDigits);
+    if masked != *labels
+        && let Some(records) = read_records()
+    {
+        masked.clone_from(labels);
+        Mask::new(&records).mask_label_values(&mut masked, Scope::Secrets);
     }
+    masked
 }

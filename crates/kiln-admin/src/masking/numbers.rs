@@ -10,8 +10,9 @@ use kiln_agent::spoken::find_digit_runs;
 const PAYMENT_KEYWORDS: &str = "card visa mastercard maestro amex debit credit cc ccn pan cvv cvc cv csc \
     security expiry expire expiration exp pin passcode password sort sortcode account acct acc bank \
     banking society routing iban bban bic swift aba bsb checking saving payee beneficiary paypal";
-/// These name a secret by themselves. Other payment keywords do before "number" or "code".
+/// These name a secret by themselves. Other payment keywords do before one of [`SECRET_NOUNS`].
 const SECRET_NAMES: &str = "cvv cvc csc pin passcode sortcode iban";
+const SECRET_NOUNS: &str = "number code";
 /// Also found inside a longer word of a key, such as `accountno`.
 const PAYMENT_KEY_STEMS: &str = "card account acct bank iban sortcode routing cvv cvc";
 const PUBLIC_KEYWORDS: &str = "policy claim reference ref phone telephone mobile cell landline caller \
@@ -48,7 +49,7 @@ const KEYWORD_DISTANCE: usize = 12;
 /// Digits that at most this many other words separate are one number.
 const MAX_SEPARATOR_WORDS: usize = 2;
 pub(super) const MIN_CARD_DIGITS: usize = 13;
-const MAX_CARD_DIGITS: usize = 19;
+pub(super) const MAX_CARD_DIGITS: usize = 19;
 /// Longer ones are rare, and a 32-digit hexadecimal id would pass by chance.
 const IBAN_LENGTHS: std::ops::RangeInclusive<usize> = 15..=31;
 
@@ -82,6 +83,11 @@ fn has_keyword(list: &str, words: &[String]) -> bool {
 
 pub(super) fn is_linking_word(word: &str) -> bool {
     is_listed(LINKING_WORDS, word)
+}
+
+/// Returns whether `word` may stand between the first word of a secret's name and its value.
+pub(super) fn may_follow_secret_name(word: &str) -> bool {
+    is_linking_word(word) || is_listed(SECRET_NOUNS, word)
 }
 
 /// Returns the lower-case words of `text` and their byte ranges. An IBAN becomes a keyword and digits.
@@ -248,27 +254,22 @@ fn find_introduced_topic(before: &[String]) -> Topic {
 /// Allows for linking words, and then for one word that may be a misrecognized digit.
 fn ends_with_secret_name(words: &[String]) -> bool {
     let is_name = |words: &[String]| {
-        let end = words
-            .iter()
-            .rposition(|word| !is_linking_word(word) && word != "code");
-        end.is_some_and(|index| {
-            let has_noun = words
-                .get(index + 1)
-                .is_some_and(|word| is_listed("number code", word));
-            is_listed(
-                if has_noun {
-                    PAYMENT_KEYWORDS
-                } else {
-                    SECRET_NAMES
-                },
-                &words[index],
-            )
-        })
+        let end = words.iter().rposition(|word| !may_follow_secret_name(word));
+        end.is_some_and(|index| starts_with_secret_name(&words[index..]))
     };
     let words = &words[words.len().saturating_sub(KEYWORD_DISTANCE)..];
     is_name(words)
         || (words.split_last())
             .is_some_and(|(last, rest)| !is_listed(PUBLIC_KEYWORDS, last) && is_name(rest))
+}
+
+/// Returns whether `words` start with a secret's name, such as "pin" or "card number".
+pub(super) fn starts_with_secret_name(words: &[String]) -> bool {
+    match words {
+        [word, ..] if is_listed(SECRET_NAMES, word) => true,
+        [word, noun, ..] => is_listed(SECRET_NOUNS, noun) && is_listed(PAYMENT_KEYWORDS, word),
+        _ => false,
+    }
 }
 
 /// Checks the length and the Luhn checksum.

@@ -8,7 +8,8 @@ use kiln_protocol::record::{MissingCause, Record, Word};
 
 use super::MIN_UNEXPLAINED_DIGITS;
 use super::numbers::{
-    MIN_CARD_DIGITS, Number, Topic, find_numbers, find_topic, is_linking_word, split_text,
+    MAX_CARD_DIGITS, MIN_CARD_DIGITS, Number, Topic, find_numbers, find_topic, is_linking_word,
+    may_follow_secret_name, split_text, starts_with_secret_name,
 };
 
 /// Groups of digits within this many words of each other may be one number, said with interruptions.
@@ -34,6 +35,8 @@ struct WordSource {
     prompt_index: usize,
     /// The topic of the agent's preceding turn.
     prompt_topic: Topic,
+    /// That turn names a secret, such as "card number".
+    prompt_names_secret: bool,
     /// Either side has mentioned a card or an account.
     follows_payment_keyword: bool,
 }
@@ -110,6 +113,7 @@ fn list_secret_fragments(numbers: &[Number]) -> Vec<usize> {
 fn list_caller_words(records: &[Record]) -> (Vec<String>, Vec<WordSource>) {
     let (mut entries, mut prompt_index, mut prompt_topic) = (Vec::new(), 0, Topic::Unknown);
     let (mut has_caller_spoken, mut follows_payment_keyword) = (false, false);
+    let mut prompt_names_secret = false;
     for record in records {
         let (words, frames, is_late) = match &record.kind {
             Some(Kind::UtteranceFinalized(sound)) => {
@@ -121,8 +125,12 @@ fn list_caller_words(records: &[Record]) -> (Vec<String>, Vec<WordSource>) {
             Some(Kind::SegmentStarted(segment)) => {
                 if std::mem::take(&mut has_caller_spoken) {
                     (prompt_index, prompt_topic) = (prompt_index + 1, Topic::Unknown);
+                    prompt_names_secret = false;
                 }
-                prompt_topic = prompt_topic.max(find_topic(&split_text(&segment.text).0));
+                let (words, _) = split_text(&segment.text);
+                prompt_topic = prompt_topic.max(find_topic(&words));
+                prompt_names_secret |=
+                    (0..words.len()).any(|index| starts_with_secret_name(&words[index..]));
                 follows_payment_keyword |= prompt_topic == Topic::Payment;
                 continue;
             }
@@ -137,6 +145,7 @@ fn list_caller_words(records: &[Record]) -> (Vec<String>, Vec<WordSource>) {
                 is_late,
                 prompt_index,
                 prompt_topic,
+                prompt_names_secret,
                 follows_payment_keyword,
             };
             (word, source)
@@ -146,14 +155,42 @@ fn list_caller_words(records: &[Record]) -> (Vec<String>, Vec<WordSource>) {
     entries.into_iter().unzip()
 }
 
+/// Returns the utterances in which the value of a named secret is due. Any word there may be a
+/// misrecognized digit.
+fn list_named_secret_frames(records: &[Record]) -> Vec<Range<u32>> {
+    let (words, sources) = list_caller_words(records);
+    let mut ranges = Vec::new();
+    for (index, source) in sources.iter().enumerate() {
+        let starts_turn = index == 0 || sources[index - 1].prompt_index != source.prompt_index;
+        let is_name = starts_with_secret_name(&words[index..]);
+        if !(is_name || (starts_turn && source.prompt_names_secret)) {
+            continue;
+        }
+        // The value may also precede its name.
+        ranges.push(source.frames.clone());
+        let mut value_sources = (index + usize::from(is_name)..words.len())
+            .filter(|&index| !may_follow_secret_name(&words[index]))
+            .map(|index| &sources[index])
+            .take(MAX_CARD_DIGITS)
+            .peekable();
+        let prompt_index = value_sources.peek().map(|first| first.prompt_index);
+        ranges.extend(
+            (value_sources.take_while(|source| Some(source.prompt_index) == prompt_index))
+                .map(|source| source.frames.clone()),
+        );
+    }
+    ranges.dedup();
+    ranges
+}
+
 fn has_unknown_word(words: &[Word]) -> bool {
     words.iter().any(|word| word.text.contains(UNKNOWN_WORD))
 }
 
-/// Returns the caller's frames that may hold speech which no transcript has. The last range ends at
-/// `late_index`, the index in the recording of the first late frame.
+/// Returns the caller's frames that may hold speech which no transcript has, or a secret that it has
+/// as other words. The last range ends at `late_index`, the index in the recording of the first late frame.
 pub(crate) fn list_untranscribed_frames(records: &[Record], late_index: u32) -> Vec<Range<u32>> {
-    let (mut ranges, mut transcribed_end) = (Vec::new(), 0);
+    let (mut ranges, mut transcribed_end) = (list_named_secret_frames(records), 0);
     for record in records {
         match &record.kind {
             Some(Kind::UtteranceFinalized(sound)) if !sound.is_keypad => {

@@ -260,11 +260,58 @@ fn named_secret_with_a_misrecognized_digit_is_masked() {
     }
 }
 
+/// Replaces each utterance that a listener does not hear with `#`.
+fn silence_dialogue(dialogue: &str) -> String {
+    let records = build_records(dialogue);
+    let ranges = [
+        Mask::new(&records).frames,
+        list_untranscribed_frames(&records, 0),
+    ]
+    .concat();
+    let silence_utterance =
+        |(first_frame, text)| match ranges.contains(&(first_frame..first_frame + 50)) {
+            true => "#",
+            false => text,
+        };
+    Vec::from_iter(iter_utterances(dialogue).map(silence_utterance)).join("|")
+}
+
+#[test]
+fn named_secret_whose_digits_are_all_misrecognized_is_silenced() {
+    for (dialogue, expected) in [
+        ("the security code is kevin tea kevin", "#"),
+        ("kevin tea kevin is the cvv", "#"),
+        (
+            "hello|my card number is|fun tea|kevin fine|what happened?|a flood",
+            "hello|#|#|#|what happened?|a flood",
+        ),
+        (
+            "my sort code is um|go on?|kevin tea|what else?|nothing",
+            "#|go on?|#|what else?|nothing",
+        ),
+        (
+            "your card number?|fun tea|kevin|what else?|nothing",
+            "your card number?|#|#|what else?|nothing",
+        ),
+    ] {
+        assert_eq!(silence_dialogue(dialogue), expected);
+    }
+    for dialogue in [
+        "they stole my card|and my bag",
+        "your policy number?|i forgot it",
+        "pay it to your account?|yes please",
+    ] {
+        assert_eq!(silence_dialogue(dialogue), dialogue);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the utterance is audible")]
-fn known_issue_number_whose_digits_are_all_misrecognized_is_silenced() {
-    let mask = Mask::new(&build_records("the security code is kevin tea kevin"));
-    assert!(!mask.frames.is_empty(), "the utterance is audible");
+fn known_issue_unnamed_number_whose_digits_are_all_misrecognized_is_silenced() {
+    assert!(
+        silence_dialogue("on the back it says kevin tea kevin") == "#",
+        "the utterance is audible"
+    );
 }
 
 #[test]

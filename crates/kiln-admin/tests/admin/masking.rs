@@ -46,16 +46,24 @@ fn only_an_administrator_hears_audio_that_was_logged_on_hold() {
 }
 
 #[test]
-#[should_panic(expected = "a search shows the card's digits")]
-fn known_issue_search_masks_a_policy_label_that_the_caller_gave_as_a_card_number() {
+fn search_masks_a_policy_label_that_the_caller_gave_as_a_card_number() {
     let (fixture, admin) = create_admin(&[]);
     crate::consent_call::ConsentCall::new(1, 5, 900)
         .set_policy("4111111111")
         .say_turns(&["my card number is 4111111111"])
         .finish_call(&fixture, ActionStatus::Withdrawn);
-    let list = admin.search_calls(&CallQuery::default()).unwrap();
-    assert!(
-        list.calls[0].labels["policy"] == "[masked]",
-        "a search shows the card's digits"
-    );
+    crate::consent_call::ConsentCall::new(2, 4, 900)
+        .set_policy("4821930775")
+        .say_turns(&["my policy number is 4821930775"])
+        .finish_call(&fixture, ActionStatus::Withdrawn);
+    for (role, expected) in [
+        (Role::Viewer, "[masked]"),
+        (Role::Listener, "[masked]"),
+        (Role::Approver, "[masked]"),
+        (Role::Administrator, "4111111111"),
+    ] {
+        let list = admin.search_calls_as(&CallQuery::default(), role).unwrap();
+        let policies = Vec::from_iter(list.calls.iter().map(|call| &call.labels["policy"]));
+        assert_eq!(policies, ["4821930775", expected], "{role:?}");
+    }
 }
