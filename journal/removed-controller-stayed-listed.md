@@ -8,4 +8,6 @@
 
 **Cost.** None. The test's refusals fell from 282 to 12, nine of them while the failure detector had yet to find the controllers down.
 
-**Test.** `removed_controller_leaves_the_list_as_soon_as_it_is_down`.
+**Second fix.** A removed node declares itself down when it exits. With 450 calls on a cluster rated for 600, the limit had halved for 4 s and 40 calls were refused. Afterwards none was, in one run each.
+
+**Test.** `removed_controller_leaves_the_list_as_soon_as_it_is_down` and `removed_controller_leaves_the_list_without_failure_detection`.

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::time::Duration;
 
-use foca::{AccumulatingRuntime, Foca, NoCustomBroadcast, PeriodicParams, PostcardCodec, Timer};
+use foca::{
+    AccumulatingRuntime, Foca, NoCustomBroadcast, OwnedNotification, PeriodicParams, PostcardCodec,
+    Timer,
+};
 use kiln_protocol::node::{Member, Role, Service};
 use kiln_protocol::{ConnectionId, Timestamp};
 use rand::rngs::SmallRng;
@@ -118,6 +121,14 @@ impl Gossip {
         has_changed
     }
 
+    /// Declares this node down.
+    pub(crate) fn leave_cluster(&mut self, transport: &mut Transport) {
+        if let Err(error) = self.foca.leave_cluster(&mut self.runtime) {
+            tracing::debug!(%error, "cannot announce the exit");
+        }
+        self.send_messages(transport);
+    }
+
     pub(crate) fn handle_message(&mut self, payload: &[u8]) {
         if let Err(error) = self.foca.handle_data(payload, &mut self.runtime) {
             tracing::debug!(%error, "ignoring a gossip message");
@@ -140,7 +151,13 @@ impl Gossip {
             }
         }
         let mut has_changed = false;
-        while self.runtime.to_notify().is_some() {
+        while let Some(notification) = self.runtime.to_notify() {
+            // An idle node's removal and exit arrive together.
+            if let OwnedNotification::MemberDown(identity) = notification
+                && let Some((member, _)) = self.known.get_mut(&identity.member.name)
+            {
+                member.is_down = identity.member.is_down;
+            }
             has_changed = true;
         }
         if self.refresh_at <= now {

@@ -305,8 +305,22 @@ impl Node {
     }
 }
 
+impl Drop for Node {
+    /// Until a removed controller is known to be down, its workers serve no other.
+    fn drop(&mut self) {
+        if self.is_removed()
+            && let Membership::Gossip(gossip) = &mut self.membership
+        {
+            gossip.leave_cluster(&mut self.transport);
+            self.flush();
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use kiln_protocol::node::Role;
 
     use super::*;
@@ -329,7 +343,7 @@ mod tests {
 
     /// Polls `nodes` until the first lists `up_count` members that are up.
     fn wait_for_members(nodes: &mut [Node], up_count: usize) {
-        let deadline = read_clock() + std::time::Duration::from_secs(50);
+        let deadline = read_clock() + Duration::from_secs(50);
         while nodes[0]
             .members()
             .iter()
@@ -348,14 +362,12 @@ mod tests {
 
     fn poll_nodes(nodes: &mut [Node]) {
         for node in nodes {
-            node.poll(read_clock() + std::time::Duration::from_millis(5))
-                .unwrap();
+            node.poll(read_clock() + Duration::from_millis(5)).unwrap();
             while node.next_event().is_some() {}
         }
     }
 
-    #[test]
-    fn removed_controller_leaves_the_list_as_soon_as_it_is_down() {
+    fn start_three_controllers() -> Vec<Node> {
         let mut nodes = vec![start_controller("a", vec![])];
         let seeds = vec![nodes[0].member().clone()];
         nodes.extend(["b", "c"].map(|name| start_controller(name, seeds.clone())));
@@ -363,6 +375,12 @@ mod tests {
             wait_for_members(&mut nodes, 3);
             nodes.rotate_left(1);
         }
+        nodes
+    }
+
+    #[test]
+    fn removed_controller_leaves_the_list_as_soon_as_it_is_down() {
+        let mut nodes = start_three_controllers();
         nodes[1]
             .removal_signal
             .store(SIGUSR1 as usize, Ordering::SeqCst);
@@ -371,5 +389,25 @@ mod tests {
         wait_for_members(&mut nodes, 1);
         let names = nodes[0].members().iter().map(|member| &member.name);
         assert_eq!(Vec::from_iter(names), ["a", "c"]);
+    }
+
+    #[test]
+    fn removed_controller_leaves_the_list_without_failure_detection() {
+        let mut nodes = start_three_controllers();
+        (nodes[2].removal_signal).store(SIGUSR1 as usize, Ordering::SeqCst);
+        nodes.pop().unwrap().poll(Timestamp::ZERO).unwrap();
+        // The failure detector's timers do not run, because their clock advances by microseconds.
+        let (node, now) = (&mut nodes[0], read_clock());
+        for elapsed in (1..).map(Duration::from_micros) {
+            assert!(read_clock() - now < Duration::from_secs(50), "c is listed");
+            (node.transport.poll(read_clock() + Duration::from_millis(5))).unwrap();
+            while node.next_event().is_some() {}
+            if let Membership::Gossip(gossip) = &mut node.membership
+                && (gossip.run_timers(now + elapsed, &mut node.transport))
+                    .is_some_and(|list| list.len() == 2)
+            {
+                break;
+            }
+        }
     }
 }
