@@ -166,7 +166,9 @@ fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
             kind,
             Log { .. } | Controller | Worker { stage: Stage::Tool }
         ),
-        "models" | "speech" => matches!(kind, Gateway | Worker { .. }),
+        // A controller keeps the fixed prompts that the `tts` workers have synthesized.
+        "models" => matches!(kind, Gateway | Controller | Worker { .. }),
+        "speech" => matches!(kind, Gateway | Worker { .. }),
         "worker" | "profile" => matches!(kind, Worker { .. }),
         "claims" | "claims_server" => matches!(kind, ClaimsServer | Worker { stage: Stage::Tool }),
         _ => true,
@@ -192,5 +194,17 @@ mod tests {
             });
             assert_eq!(before != after, has_copies);
         }
+    }
+
+    #[test]
+    fn controller_restarts_for_other_models_because_it_holds_their_prompts() {
+        let [before, after] = ["", "models = 'speech'"].map(|text| {
+            let config = ClusterConfig {
+                file: toml::from_str(text).unwrap(),
+                path: "/cluster.toml".into(),
+            };
+            config.compute_startup_digest(NodeKind::Controller).unwrap()
+        });
+        assert_ne!(before, after);
     }
 }
