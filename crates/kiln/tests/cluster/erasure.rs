@@ -79,21 +79,19 @@ fn log_replicas_enforce_retention_without_a_console() {
     assert!(!is_erased(recent_id));
 }
 
-#[test]
-#[should_panic(expected = "a journal holds the erased caller's number")]
-fn known_issue_erasure_reaches_a_stopped_replica() {
+fn has_journaled_number(directory: &ClusterDirectory) -> bool {
+    let script = "grep -rl 15550100001 .kiln/data/log-z0m0-0 || true";
+    !run_script(directory, script).is_empty()
+}
+
+fn erase_call_of_stopped_replica() -> ClusterDirectory {
     let directory = ClusterDirectory::new();
     directory.read_output("cluster up --calls=4");
-    let has_number = || {
-        !run_script(
-            &directory,
-            "grep -rl 15550100001 .kiln/data/log-z0m0-0 || true",
-        )
-        .is_empty()
-    };
     let script = "caller_number = '+15550100001'\n[[turn]]\nsay = 'Hello.'";
     fs::write(directory.0.path().join("call.toml"), script).unwrap();
-    wait_until(|| directory.run_command("call call.toml").status.success() && has_number());
+    wait_until(|| {
+        directory.run_command("call call.toml").status.success() && has_journaled_number(&directory)
+    });
     kill_process(read_pid(&directory, "log-z0m0-0"), Signal::STOP).unwrap();
     wait_until(|| {
         directory
@@ -101,5 +99,22 @@ fn known_issue_erasure_reaches_a_stopped_replica() {
             .status
             .success()
     });
-    assert!(!has_number(), "a journal holds the erased caller's number");
+    directory
+}
+
+#[test]
+fn stopped_replica_drops_an_erased_call_once_it_has_restarted() {
+    let directory = erase_call_of_stopped_replica();
+    assert!(has_journaled_number(&directory));
+    kill_process(read_pid(&directory, "log-z0m0-0"), Signal::KILL).unwrap();
+    wait_until(|| !has_journaled_number(&directory));
+}
+
+#[test]
+#[should_panic(expected = "a journal holds the erased caller's number")]
+fn known_issue_erasure_reaches_a_stopped_replica() {
+    assert!(
+        !has_journaled_number(&erase_call_of_stopped_replica()),
+        "a journal holds the erased caller's number"
+    );
 }
