@@ -70,14 +70,22 @@ impl Gossip {
                 num_members: NonZero::<usize>::MIN,
             })
         };
+        let defaults = foca::Config::new_lan(cluster_size);
         let config = foca::Config {
+            // Every recipient of a node's last round of gossip must get the update.
+            max_transmissions: (defaults.max_transmissions).max(
+                defaults
+                    .num_indirect_probes
+                    .try_into()
+                    .unwrap_or(NonZero::<u8>::MAX),
+            ),
             suspect_to_down_after: Duration::from_secs(4),
             // Also bounds how long a node that restarted with its clock set back is ignored.
             remove_down_after: Some(Duration::from_secs(20)),
             max_packet_size: NonZero::new(60_000).expect("the literal is not zero"),
             periodic_announce: every(5),
             periodic_announce_to_down_members: every(2),
-            ..foca::Config::new_lan(cluster_size)
+            ..defaults
         };
         let identity = Identity {
             member,
