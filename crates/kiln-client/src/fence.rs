@@ -30,6 +30,23 @@ impl PlayoutFence {
         was_playing && self.played_epoch < self.live_epoch
     }
 
+    /// Returns whether the live epoch waits for a frame that was dropped.
+    pub fn is_rewinding(&self) -> bool {
+        self.requested_rewind == Some(self.find_next_frame())
+    }
+
+    fn find_next_frame(&self) -> Rewind {
+        let is_playing = self.live_epoch == self.played_epoch;
+        Rewind {
+            epoch: self.live_epoch,
+            next_index: if is_playing {
+                self.played_frame_count
+            } else {
+                0
+            },
+        }
+    }
+
     /// Forgets a rewind that was sent to a previous controller.
     pub fn clear_rewind(&mut self) {
         self.requested_rewind = None;
@@ -41,17 +58,12 @@ impl PlayoutFence {
             return Verdict::Drop;
         }
         self.live_epoch = epoch;
-        let next_index = if epoch == self.played_epoch {
-            self.played_frame_count
-        } else {
-            0
-        };
+        let rewind @ Rewind { next_index, .. } = self.find_next_frame();
         if index == next_index && is_on_time {
             self.played_epoch = epoch;
             self.played_frame_count = index + 1;
             return Verdict::Play;
         }
-        let rewind = Rewind { epoch, next_index };
         if index < next_index || (index > next_index && self.requested_rewind == Some(rewind)) {
             return Verdict::Drop;
         }

@@ -12,7 +12,7 @@ use crate::call::{Identity, Move, State};
 
 /// Each scan evaluates one call in this many, so a call is evaluated about once a second.
 const SCANS_PER_EVALUATION: usize = 100;
-/// The same for a call on a lossy link, which must not miss a pause of the agent.
+/// The same for a call with late audio, or on a lossy link, where it must not miss a pause of the agent.
 const SCANS_PER_LOSSY_EVALUATION: usize = 10;
 /// After this long with late audio, a call needs no room on another controller.
 const EVACUATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -77,6 +77,8 @@ impl<Id: Copy + Eq> Client<Id> {
             let is_due = match reason {
                 // Most audio passes such a link in time, but a move during a reply is audible.
                 Some(AvoidanceReason::Lossy) => !self.playout_buffer.is_playing(now, handle),
+                // This caller hears silence until the move. The other calls leave gradually.
+                Some(_) if self.calls[index].fence.is_rewinding() => true,
                 _ => index % SCANS_PER_EVALUATION == self.scan_count % SCANS_PER_EVALUATION,
             };
             if !is_due {

@@ -115,7 +115,7 @@ fn older_epoch_does_not_follow_a_newer_one() {
 #[test]
 fn continually_late_audio_moves_the_call_and_mutes_the_old_controller() {
     let harness = &mut start_call();
-    for _ in 0..70 {
+    for _ in 0..22 {
         assert!(!deliver_frame(harness, EPOCH, 0, 200));
     }
     assert_eq!(harness.controllers[1].streams.len(), 1);
@@ -153,6 +153,24 @@ fn silent_call_leaves_a_controller_whose_other_audio_is_late() {
         harness.advance_ms(20);
     }
     assert_eq!(harness.controllers[1].streams.len(), 3);
+}
+
+#[test]
+fn calls_with_late_audio_leave_within_440_ms_whatever_their_index() {
+    let harness = &mut Harness::new(2, 100);
+    harness.open_calls(60);
+    let stream_count = harness.controllers[0].streams.len() as u32;
+    for _ in 0..22 {
+        (harness.controllers[0].frames).extend((0..stream_count).map(|stream| AgentFrame {
+            stream,
+            epoch: EPOCH,
+            index: 0,
+            stamp_us: 0,
+            audio: SILENCE,
+        }));
+        harness.advance_ms(20);
+    }
+    assert_eq!(harness.controllers[1].streams.len(), 60);
 }
 
 #[test]
