@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Checks the call log's model exhaustively for two terms and one replica restart, and for one and two.
+# Checks the call log's model exhaustively, for each pair of bounds on terms and replica restarts.
 # phase: build
 set -euo pipefail
-cargo run --release --target-dir target/models --package kiln-log-model -- 2 1 2>&1 | tail -n 60
-cargo run --release --target-dir target/models --package kiln-log-model -- 1 2 2>&1 | tail -n 60
+for bounds in "2 1" "1 2" "3 0"; do
+    cargo run --release --target-dir target/models --package kiln-log-model -- $bounds 2>&1 | tail -n 60
+done

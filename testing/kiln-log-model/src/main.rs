@@ -8,8 +8,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .skip(1)
         .map(|argument| argument.parse())
         .collect::<Result<_, _>>()?;
-    let [max_term @ 1..=3, max_restart_count @ 1..=7] = bounds[..] else {
-        return Err("expected MAX_TERM (1 to 3) and MAX_RESTART_COUNT (1 to 7)".into());
+    let [max_term @ 1..=3, max_restart_count @ 0..=7] = bounds[..] else {
+        return Err("expected MAX_TERM (1 to 3) and MAX_RESTART_COUNT (0 to 7)".into());
     };
     let model = LogModel {
         max_term,

@@ -111,6 +111,40 @@ pub enum Action {
 }
 
 impl State {
+    /// Clears what only a further restart or a pending recovery reads, so that equivalent states are equal.
+    fn clear_restart_state(&mut self) {
+        self.bad_disk_slot = None;
+        for replica in &mut self.replicas {
+            if replica.recovery.is_none() {
+                (replica.clean_stop, replica.slot_incarnations) = (None, 0);
+            }
+        }
+        if (self.replicas.iter()).all(|replica| replica.clean_stop.is_none()) {
+            (self.replicas.iter_mut()).for_each(|replica| replica.is_witness = false);
+        }
+    }
+
+    /// After the last restart incarnation sets only grow, so a reply whose set no other replica can
+    /// reach is useless until the next status. That status is applied at once, or the reply is dropped.
+    fn update_outdated_replies(&mut self) {
+        for writer in &mut self.writers {
+            writer.first_reply = writer.first_reply.and_then(|reply| {
+                let sender = &self.replicas[reply.slot];
+                let can_match = |slot: usize| {
+                    slot != reply.slot
+                        && self.replicas[slot].incarnation_set & !reply.incarnation_set == 0
+                };
+                if (0..3).any(can_match) {
+                    return Some(reply);
+                }
+                (sender.incarnation == reply.incarnation).then_some(Reply {
+                    incarnation_set: sender.incarnation_set,
+                    ..reply
+                })
+            });
+        }
+    }
+
     /// Renumbers the slots, which are symmetric, so that equivalent states are equal.
     fn sort_slots(&mut self) {
         let mut order = [0, 1, 2];
@@ -472,6 +506,13 @@ impl Model for LogModel {
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = *previous;
         self.apply_action(&mut state, action)?;
+        require(state != *previous)?;
+        if state.restart_count == self.max_restart_count {
+            state.clear_restart_state();
+            if self.defect != Some(Defect::NoIncarnationSets) {
+                state.update_outdated_replies();
+            }
+        }
         state.sort_slots();
         (state != *previous).then_some(state)
     }
@@ -547,6 +588,7 @@ impl Model for LogModel {
                 "a restarted replica votes in a takeover",
                 |model: &Self, state: &State| {
                     model.max_term == 1
+                        || model.max_restart_count == 0
                         || state.writers[1].first_reply.is_some_and(|reply| {
                             reply.incarnation > 0 && matches!(reply.vote, Vote::Granted(_))
                         })

@@ -1,17 +1,18 @@
 //! Model checks of the media paths. `input` and `ownership` run the production code of `kiln-media`.
 //!
-//! Usage: `kiln-media-model [DEPTH]`, where `DEPTH` limits the executions of `ownership`. The others are exhaustive.
+//! Usage: `kiln-media-model [DEPTH]`, where `DEPTH` limits the steps in an execution of `ownership`. The others are exhaustive.
 
 mod input;
 mod log;
 mod ownership;
+mod search;
 mod signalling;
 
 use std::fmt::Debug;
 use std::hash::Hash;
 use std::process::ExitCode;
 
-use stateright::{Checker, Expectation, HasDiscoveries, Model};
+use stateright::{Expectation, Model};
 
 /// Checks `model` up to `depth` steps. Without an `expected_violation`, every safety property must hold
 /// and every coverage property must be reached. Returns whether the result is as expected.
@@ -22,26 +23,14 @@ fn check_model<M>(
     expected_violation: Option<&'static str>,
 ) -> bool
 where
-    M: Model<
-            State: Clone + Debug + Hash + PartialEq + Send + Sync,
-            Action: Clone + Debug + PartialEq + Send + Sync,
-        > + Send
-        + Sync
-        + 'static,
+    M: Model<State: Clone + Hash + Sync, Action: Clone + Debug + Send + Sync> + Sync,
 {
     let properties = model.properties();
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let checker = (model.checker().threads(thread_count.min(4)))
-        .target_max_depth(depth)
-        .finish_when(HasDiscoveries::AnyFailures)
-        .spawn_bfs()
-        .join();
-    println!("{name}: {} states", checker.unique_state_count());
+    let result = search::search_model(&model, depth);
+    println!("{name}: {} states", result.state_count);
     let mut is_expected = true;
     for property in properties {
-        let trace = checker
-            .discovery(property.name)
-            .map(|path| path.into_actions());
+        let trace = result.traces.get(property.name);
         let needs_trace = match property.expectation {
             Expectation::Always => expected_violation == Some(property.name),
             _ if expected_violation.is_some() => continue,
