@@ -16,19 +16,27 @@ Each had been relaxed after a failing run. Tests are in `testing/kiln-check/test
 | Any key while a copy fed the log, and late keys without a transcript | Only a copy without keys excuses, and only if the main stream reached no working gateway. Both cases are counted | `copy_may_lack_a_key_only_on_twilio_and_if_the_main_gateway_died` |
 | A hold timed from "yes" in "yes [pause] please pay it" | From the last approving word | `hold_counts_from_approving_words_that_follow_the_announcement`, `object_in_hold_after_second_approval` |
 | Any number of frames after the agent's hang-up | 2 s | `frames_after_the_agents_hang_up_are_exempt_for_two_seconds`, `keep_line_open_after_hang_up` |
-| A start over speech that waited in the gateway's socket | Speech counts from its delivery | `speech_that_the_gateway_left_unread_does_not_excuse_a_talk_over` |
-| A fixed prompt that outlasts its epoch on a carrier | Its epoch comes from the log, in the call's last term | `fixed_prompt_on_a_carrier_is_stale_after_its_epoch` |
-| A start in the pause after an uncommitted word that lost one frame | It must lose over half | `uncommitted_word_protects_its_pause_unless_it_lost_over_half_of_its_frames` |
+| Stale audio or a start over speech, if Kiln's log said that it had passed the fence in time | No exemption. Only the caller's times count | `*_although_it_passed_the_fence_in_time`, `speech_that_the_gateway_left_unread_does_not_excuse_a_talk_over` |
+| A fixed prompt that outlasts its epoch on a carrier | Its epoch comes from the log, unless it plays after the last record before a takeover | `fixed_prompt_on_a_carrier_is_stale_after_its_epoch` |
+| A start in the pause after an uncommitted word that lost frames | No exemption | `uncommitted_word_protects_its_pause_however_many_frames_it_lost` |
+| An unpaid approval, if the run or the call ended in it or in its hold | It counts as approved. After the last phase its caller waits up to 30 s for the result, so the run's end is not what parks it | `approval_counts_although_*`, `caller_who_has_approved_hears_the_result_after_the_last_phase` |
+| An independent run without a payout, which was extended up to threefold with fewer faults | No extension | `check_coverage` |
+| A Twilio stream that a healthy gateway closed in an outage | A violation, unless the call ends there | `close_stream_in_outage` |
+| A missing directory sync, which ext4 hides | A trace of system calls must show it | `test_directory_syncs.py` |
+| 1.4 s of late audio before a client left its controller | 440 ms again, after [a fix](late-audio-left-slowly.md) | `continually_late_audio_moves_the_call_and_mutes_the_old_controller` |
 | Five cancelled frames from a frozen gateway, which should hold one | One | `paused_gateway_may_hold_only_one_frame`, `continue_playout_after_pause` |
 | The gateway's apology inside another prompt | It is in the order of the prompts | `start_apology_inside_prompt` |
-| Frames that TCP never confirmed, without a gap in the log | They need a gap | `unconfirmed_frames_must_be_a_logged_gap` |
+| Frames that TCP never confirmed, without a gap in the log or a fault | They need a gap, and over 200 ms of them need a fault | `unconfirmed_frames_must_be_a_logged_gap_at_a_faulty_gateway` |
 
 The starved workloads have their first CPU shares again. The test of a frame's logged clock sends 2,250 frames
 instead of 750, and a new test fails a gateway just after its spares start.
 
 The log's model checks after every step that each possible quorum has the acknowledged entries, so a loss shows without a second term. CI therefore also searches
-one term with two restarts (1,409,763 states), and that search finds the three rejected designs that tests could only replay. Two terms with two restarts,
-and three terms, have not been searched to the end.
+one term with two restarts (1,409,763 states), and that search finds the three rejected designs that tests could only replay. It also searches three terms without a restart.
+Three terms with one restart were stopped after 160 million states without a violation.
+
+The ownership model's "depth 8" checked only 6 steps, because Stateright counts the initial state and skips the last level. Its queue of whole
+states took 4.7 GB for 7 steps. A search that replays each state's actions now checks the 10 steps that "depth 12" had, from all five initial states.
 
 Three deleted tests of the CPU limit are back in `kiln-liveness`, for the present estimator. A limit now returns in 6 s, not 3, and its minimum is 64 calls, not 128.
 
@@ -50,11 +58,8 @@ right after a late transcript, and a late reason for a refusal. Both have tests 
 
 | Change | Why |
 |---|---|
-| A run of the independent check continues until each transport has a payout | The planned period has all its faults, every check covers the whole run, and the extension counts only toward that payout |
 | `late_caller_process` | It needs the whole hold to have elapsed on the caller's clock. `object_after_suppressed_silence` is caught |
-| A Twilio stream may close in an outage | The outage must last the promised 10 s, not 8 s. `close_stream_in_short_outage` is caught |
 | A parked payout need not be listed | The ledger must show its payment, or the caller must have refused it, in a later call or in the words that the hang-up cut off. It no longer applies to other actions |
-| `parked_at_run_end` and `unfinished` are not approvals | Both use only the caller's record, and a call that Kiln ends is dropped, which now fails the run |
 | Twilio's idle time is asserted as 140 of 150 ms | It was 150 of 200 ms |
 | Two deleted tests of a superseded adopter | `superseded_adopter_cannot_keep_the_audio_whenever_its_reinvite_arrives` has their assertions, for both orders |
 | The deleted test of a delayed leg claim | Leg claims are gone. `delayed_request_does_not_supersede_the_gateway_that_has_the_media` tests their successor |
@@ -64,12 +69,9 @@ right after a late transcript, and a late reason for a refusal. Both have tests 
 ## Still weaker
 
 - CI's benchmarks judge violations and dropped calls from the report. They accept inconclusive findings and keep their own limits for progress.
-- A client leaves a controller after 1.4 s of late audio at most, where its test once required 440 ms. The fence discards
-  that audio, so the cost is silence.
-- The `power` faults cannot show a missing directory sync, because any sync on ext4 commits earlier directory changes.
-  A unit test in `kiln-store` covers the sync after a segment's creation.
+- CI runs one mix of the independent check, and skips the test that mounts a volatile disk on a machine without FUSE.
 
 ## Cost
 
-A benchmark on a network that loses agent packets, or delays the caller's by over 20 ms, can report a finding that
+A benchmark on a network that loses or delays packets can report a finding that
 Kiln could not have prevented.

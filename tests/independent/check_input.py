@@ -3,7 +3,6 @@
 import itertools
 from collections.abc import Iterator
 
-from check_service import MIN_FATAL_OUTAGE_US, OUTAGE_EFFECT_US
 from history import CARRIERS, LOST, ON_HOLD, SUPPRESSED, Call, Fault, History, MediaStream
 
 # A gateway that fails loses the frames that it has not yet had acknowledged.
@@ -98,16 +97,13 @@ def is_close_late(call: Call, history: History, gateway: str, frames: list[int])
 
 
 def is_redirect_exempt(call: Call, history: History, stream: MediaStream) -> bool:
-    """Audio between two streams is lost, so only a fault or a long outage may end a stream."""
+    """Audio between two streams is lost, so only a fault of its gateway may end a stream."""
     closed_us = call.sent[min(stream.end_frame, len(call.sent) - 1)].sent_us
     if history.has_fault(
         stream.gateway, closed_us - GATEWAY_IN_FLIGHT_US, closed_us + GATEWAY_IN_FLIGHT_US
     ):
         return True
-    # An outage that may end the call may also end its stream.
-    end_us = closed_us + GATEWAY_IN_FLIGHT_US
-    outage_us = history.measure_outage_us(closed_us - OUTAGE_EFFECT_US, end_us)
-    return outage_us >= MIN_FATAL_OUTAGE_US or has_slow_links(history, stream.gateway, closed_us)
+    return has_slow_links(history, stream.gateway, closed_us)
 
 
 def has_slow_links(history: History, gateway: str, time_us: int) -> bool:

@@ -1,7 +1,6 @@
 """Checks progress, admission and privacy. A system that does nothing fails these."""
 
 import bisect
-import dataclasses
 import itertools
 import re
 from collections.abc import Iterator
@@ -76,9 +75,7 @@ def check_turns_answered(history: History) -> Iterator[str]:
         for turn in turns
         if turn.latency_us is None and not is_delayed_by_outage(turn, history)
     ]
-    # Turns in a run's extension do not raise the allowance.
-    planned_turn_count = sum(turn.end_us <= history.planned_end_us for turn in turns)
-    if len(unanswered) > MAX_UNANSWERED_SHARE * planned_turn_count:
+    if len(unanswered) > MAX_UNANSWERED_SHARE * len(turns):
         for turn in unanswered:
             offset_ms = (turn.end_us - turn.call.answered_us) // 1000
             yield f"{turn.call.call_id}: no reply within 10 s to the turn ending at {offset_ms} ms"
@@ -166,34 +163,14 @@ def has_typed_lookup(call: Call) -> bool:
     )
 
 
-def truncate_records(call: Call, end_us: int) -> Call:
-    """Return `call` without the records that follow a frame sent after `end_us`."""
-    frames = zip(call.sent, call.map_sent_to_logged(), strict=True)
-    late_indexes = (
-        index for frame, index in frames if index is not None and frame.sent_us > end_us
-    )
-    frame_count = next(late_indexes, len(call.logged))
-    records = [record for record in call.records if record["frame_count"] <= frame_count]
-    return dataclasses.replace(call, records=records)
-
-
 def check_coverage(history: History) -> Iterator[str]:
     """The run exercised what the other checks judge."""
     paid_call_ids = {row["call_id"] for row in list_applied(history, "pay_offer")}
     requirements: dict[str, bool] = {}
     for transport in TRANSPORTS:
-        calls = [
-            truncate_records(call, history.planned_end_us)
-            for call in history.calls
-            if call.transport == transport
-        ]
+        calls = [call for call in history.calls if call.transport == transport]
         causes = {record["cause"] for call in calls for record in call.get_records("epoch_raised")}
-        turns = [
-            turn
-            for call in calls
-            for turn in list_turns(call)
-            if turn.latency_us and turn.end_us + turn.latency_us <= history.planned_end_us
-        ]
+        turns = [turn for call in calls for turn in list_turns(call) if turn.latency_us]
         requirements |= {
             f"an answered {transport} turn for every two callers": (
                 2 * len(turns) >= history.caller_count

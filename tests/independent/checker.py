@@ -108,10 +108,8 @@ def summarize_history(history: History) -> dict[str, float]:
             counts[name] += count
         turns = check_service.list_turns(call)
         latencies_ms += [turn.latency_us // 1000 if turn.latency_us else math.inf for turn in turns]
-    last_frame_us = max((call.sent[-1].sent_us for call in history.calls if call.sent), default=0)
     return {
         **counts,
-        "extension_s": max(0, last_frame_us - history.planned_end_us) // 1_000_000,
         "faults": len(history.faults),
         "payouts": len(list_applied(history, "pay_offer")),
         "withdrawals": sum(

@@ -1,7 +1,6 @@
 """Applies a seeded sequence of faults to a cluster."""
 
 import contextlib
-import ctypes
 import itertools
 import random
 import shutil
@@ -14,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cluster import FLEET, MEMBER_PORT_OFFSETS, ZONES, Cluster, Node, wait_until
-from history import Fault, has_every_gateway, read_clock_us
+from history import Fault, read_clock_us
 from proxy import Rule
 from volatile_disk import VolatileDisk
 
@@ -100,12 +99,11 @@ def corrupt_segments(directory: Path, rng: random.Random) -> None:
 
 
 class FaultInjector:
-    def __init__(self, cluster: Cluster, mix: FaultMix, seed: int, end_us: ctypes.c_int64) -> None:
+    def __init__(self, cluster: Cluster, mix: FaultMix, seed: int, end_us: int) -> None:
         self.cluster = cluster
         self.mix = mix
         self.seed = seed
         self.end_us = end_us
-        self.planned_end_us = end_us.value
         self.is_stopped = False
         self.reboot_flags = itertools.cycle((True, False))
         self.faults: list[Fault] = []
@@ -127,7 +125,7 @@ class FaultInjector:
         rng = random.Random(f"{self.seed}-faults-{sequence_index}")
         while True:
             for action, target in rng.sample(self.mix.faults, len(self.mix.faults)):
-                if self.is_stopped or read_clock_us() >= self.end_us.value:
+                if self.is_stopped or read_clock_us() >= self.end_us:
                     return
                 with self.disk_lock if action in DISK_ACTIONS else contextlib.nullcontext():
                     self.run_fault(action, target, rng)
@@ -150,9 +148,6 @@ class FaultInjector:
     def run_fault(self, action: str, target: str, rng: random.Random) -> None:
         nodes = self.select_nodes(target, rng)
         names = tuple(node.name for node in nodes)
-        # An extension must reach a payout, and no Twilio call survives such a fault.
-        if has_every_gateway(names) and read_clock_us() > self.planned_end_us:
-            return
         delay_us = rng.choice(LINK_DELAYS_US) if action in DELAY_ACTIONS else 0
         with contextlib.ExitStack() as stack:
             for node in nodes:

@@ -184,10 +184,6 @@ class Fault(NamedTuple):
     injected_us: int = 0
 
 
-def has_every_gateway(node_names: tuple[str, ...]) -> bool:
-    return sum(name.startswith("gateway") for name in node_names) == 3
-
-
 def is_outage(faults: list[Fault], includes_workers: bool) -> bool:
     """Return whether `faults` together affect two replicas, or one role in all zones."""
     # A node's name is ROLE-ZONE-INDEX.
@@ -203,8 +199,6 @@ class History:
     # The documented admission limit of the whole cluster.
     admission_limit: int
     caller_count: int
-    # The run continues after this time only to reach a payout over each transport.
-    planned_end_us: int
     expects_faults: bool
     expects_refusals: bool
     calls: list[Call]

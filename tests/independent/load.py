@@ -2,7 +2,6 @@
 
 import asyncio
 import copy
-import ctypes
 import gc
 import random
 from dataclasses import dataclass
@@ -11,8 +10,7 @@ from pathlib import Path
 import aiohttp
 import uvloop
 from caller import Caller
-from carrier_links import attach_partition_flags
-from history import TRANSPORTS, Address, Call, Json, LineFault, PollClock, Transport, read_clock_us
+from history import Address, Call, Json, LineFault, PollClock, Transport, read_clock_us
 from ingest_client import Connection, IngestLine
 from scripted_audio import FRAME_US
 from sip_client import SipLine
@@ -29,8 +27,6 @@ LINE_FAULT_SHARE = 0.7
 
 Line = IngestLine | TwilioLine | SipLine
 
-run_end_us = ctypes.c_int64()
-
 
 @dataclass(frozen=True)
 class CallerPlan:
@@ -40,26 +36,10 @@ class CallerPlan:
     # Infinite if the run delays no link.
     slow_links_start_us: float
     start_us: int
-    # None for a caller who stays until the run ends.
-    end_us: int | None
+    end_us: int
 
     def has_ended(self) -> bool:
-        return read_clock_us() >= (self.end_us or run_end_us.value)
-
-
-def attach_shared_memory(end_us: ctypes.c_int64, flags: "ctypes.Array[ctypes.c_bool]") -> None:
-    """Initialize a caller process with the run's deadline and the carrier's partitions."""
-    global run_end_us
-    run_end_us = end_us
-    attach_partition_flags(flags)
-
-
-def get_caller_transport(caller_number: str) -> Transport | None:
-    """Return None for a background caller."""
-    if not caller_number.startswith(CALLER_NUMBER_PREFIX):
-        return None
-    caller_index = int(caller_number.removeprefix(CALLER_NUMBER_PREFIX)[:5])
-    return TRANSPORTS[caller_index % len(TRANSPORTS)]
+        return read_clock_us() >= self.end_us
 
 
 async def sleep_until(time_us: int) -> None:

@@ -2,17 +2,16 @@
 
 import base64
 import contextlib
-import ctypes
 import json
 import math
 import subprocess
-import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from carrier_links import attach_partition_flags
 from check_input import NO_AUDIO_FLAGS
 from cluster import (
     PROCESS_CONTEXT,
@@ -24,9 +23,8 @@ from cluster import (
 )
 from faults import MIXES, FaultInjector
 from history import TRANSPORTS, Call, Fault, History, LineFault, LoggedFrame, read_clock_us
-from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan, attach_shared_memory
+from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan
 from operators import resolve_parked_actions
-from run_deadline import maintain_deadline
 
 CALLERS_PER_PROCESS = 80
 # Callers arrive during the ramp. Extra callers then exceed the capacity, and faults follow.
@@ -53,7 +51,7 @@ class Scenario:
         return math.ceil((self.caller_count + self.background_call_count) / 3 + 1) * 3
 
 
-def plan_callers(scenario: Scenario, start_us: int) -> list[CallerPlan]:
+def plan_callers(scenario: Scenario, start_us: int, end_us: int) -> list[CallerPlan]:
     plans = []
     has_link_delays = MIXES[scenario.fault_mix].has_link_delays()
     for index in range(scenario.caller_count * 3 // 2):
@@ -65,7 +63,7 @@ def plan_callers(scenario: Scenario, start_us: int) -> list[CallerPlan]:
                 index // 3 % 3 == 0,
                 start_us + OVERLOAD_END_US if has_link_delays else math.inf,
                 start_us + RAMP_US * index // scenario.caller_count,
-                start_us + OVERLOAD_END_US if is_extra else None,
+                start_us + OVERLOAD_END_US if is_extra else end_us,
             )
         )
     return plans
@@ -89,13 +87,11 @@ def run_background_load(cluster: Cluster, scenario: Scenario) -> Iterator[None]:
             process.kill()
 
 
-def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fault], int]:
-    """Return the calls, the faults and the planned end of the run."""
+def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fault]]:
     # The caller processes need time to start and connect.
     start_us = read_clock_us() + 2_000_000
-    planned_end_us = start_us + scenario.duration_s * 1_000_000
-    end_us = PROCESS_CONTEXT.RawValue(ctypes.c_int64, planned_end_us)
-    plans = plan_callers(scenario, start_us)
+    end_us = start_us + scenario.duration_s * 1_000_000
+    plans = plan_callers(scenario, start_us, end_us)
     controllers = [
         (node.host, node.port + PROXY_PORT_OFFSET) for node in cluster.get_nodes("controller")
     ]
@@ -113,21 +109,17 @@ def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fau
         )
         for index in range(process_count)
     ]
-    shared_memory = (end_us, cluster.carrier_partition_flags)
+    shared_memory = (cluster.carrier_partition_flags,)
     with (
-        PROCESS_CONTEXT.Pool(process_count, attach_shared_memory, shared_memory) as pool,
+        PROCESS_CONTEXT.Pool(process_count, attach_partition_flags, shared_memory) as pool,
         run_background_load(cluster, scenario),
     ):
         result = pool.map_async(CallerGroup.record_calls, groups, chunksize=1)
         time.sleep(max(0, start_us + OVERLOAD_END_US - read_clock_us()) / 1e6)
         injector = FaultInjector(cluster, MIXES[scenario.fault_mix], scenario.seed, end_us)
-        # The background load has a fixed duration, so it cannot continue in an extension.
-        if scenario.background_call_count == 0:
-            arguments = (end_us, start_us, cluster, injector.faults)
-            threading.Thread(target=maintain_deadline, args=arguments, daemon=True).start()
         faults = injector.inject_faults()
         calls = [call for calls in result.get(scenario.duration_s + 60) for call in calls]
-        return calls, faults, planned_end_us
+        return calls, faults
 
 
 def export_call(cluster: Cluster, call: Call) -> None:
@@ -163,7 +155,7 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
     rating = scenario.get_capacity() // len(ZONES)
     try:
         cluster.start_processes()
-        calls, faults, planned_end_us = run_load(cluster, scenario)
+        calls, faults = run_load(cluster, scenario)
         if not wait_until(cluster.is_ready, 30):
             status = cluster.run_command("cluster", "status").stdout
             cluster.errors.append(f"the cluster is not ready 30 s after the last fault:\n{status}")
@@ -184,7 +176,6 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
         history = History(
             admission_limit=len(ZONES) * (rating + math.ceil(rating * 0.005)),
             caller_count=scenario.caller_count,
-            planned_end_us=planned_end_us,
             expects_faults=scenario.fault_mix != "none",
             expects_refusals=scenario.background_call_count == 0,
             calls=calls,

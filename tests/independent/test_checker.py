@@ -200,9 +200,9 @@ def keep_line_open_after_hang_up(history: History, call: Call) -> None:
 
 
 @expect_violation("frames_lost", "without a fault", ("twilio",))
-def close_stream_in_short_outage(history: History, call: Call) -> None:
+def close_stream_in_outage(history: History, call: Call) -> None:
     end_us = call.sent[5].sent_us
-    history.faults = [Fault("kill", ("log-z0-0", "log-z1-0"), end_us - 9_900_000, end_us)]
+    history.faults = [Fault("kill", ("log-z0-0", "log-z1-0"), end_us - 15_000_000, end_us)]
     close_healthy_stream(history, call)
 
 

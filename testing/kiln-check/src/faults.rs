@@ -45,6 +45,12 @@ impl FaultHistory {
         self.gateway_faults.push((address, period, kind));
     }
 
+    /// Returns whether any fault of `gateway` affected a frame that was sent to it at `time`.
+    pub(crate) fn has_gateway_fault(&self, gateway: SocketAddr, time: Timestamp) -> bool {
+        (self.gateway_faults.iter())
+            .any(|(address, period, _)| *address == gateway && affects_delivery(period, time))
+    }
+
     /// Returns whether `gateway` may lose a frame that was delivered to it at `time`.
     pub(crate) fn excuses_lost_frame(&self, gateway: SocketAddr, time: Timestamp) -> bool {
         self.gateway_faults.iter().any(|(address, period, kind)| {
@@ -53,9 +59,7 @@ impl FaultHistory {
                 GatewayFaultKind::Pause => period.end - period.start > MAX_LOSSLESS_PAUSE,
                 GatewayFaultKind::Partition => period.end - period.start > MAX_LOSSLESS_PARTITION,
             };
-            *address == gateway
-                && can_lose_frames
-                && (period.start - MAX_IN_FLIGHT_TIME..period.end + RECOVERY_TIME).contains(&time)
+            *address == gateway && can_lose_frames && affects_delivery(period, time)
         })
     }
 
@@ -77,4 +81,8 @@ impl FaultHistory {
                 && (period.start..period.end + RECOVERY_TIME).contains(&time)
         })
     }
+}
+
+fn affects_delivery(period: &Range<Timestamp>, time: Timestamp) -> bool {
+    (period.start - MAX_IN_FLIGHT_TIME..period.end + RECOVERY_TIME).contains(&time)
 }

@@ -161,9 +161,6 @@ pub enum Exemption {
     FramesUnconfirmed,
     /// Agent frames that passed a gateway's fence in time and were then held by its fault.
     FramesHeldByGateways,
-    /// Agent frames that the log shows to have passed a gateway's fence in time, but that arrived
-    /// after a cancellation or in a burst that began over the caller's speech.
-    FramesHeldAfterFence,
     /// Cancellations after which audio is stale at only one bound of an uncertain time.
     InconclusiveStaleAudio,
     /// Starts that are a talk-over at only one bound of an uncertain time.
@@ -180,8 +177,6 @@ pub enum Exemption {
     LateWordsAtCallEnd,
     /// Keys that reached no working gateway, while a copy without keys supplied their audio.
     KeysMissingFromCopy,
-    /// Starts in a protected pause whose word lost over half of its frames and was not recognized.
-    StartsAfterDamagedWord,
 }
 
 /// How often each exemption was used. Unused ones are absent.
@@ -192,6 +187,11 @@ impl ExemptionCounts {
     /// Returns the uses of `exemption`.
     pub fn get_count(&self, exemption: Exemption) -> u64 {
         self.0.get(&exemption).copied().unwrap_or(0)
+    }
+
+    /// Iterates over the used exemptions and their counts.
+    pub fn iter_counts(&self) -> impl Iterator<Item = (Exemption, u64)> {
+        self.0.iter().map(|(exemption, count)| (*exemption, *count))
     }
 
     /// Counts the caller frames that reached a gateway during their call and are not in the log.
@@ -219,11 +219,11 @@ pub struct PayoutCounts {
     pub withdrawn_late: u64,
     /// Unpaid and left to an operator.
     pub parked: u64,
-    /// Unpaid, because the end of the run cut its hold short. In neither `approved` nor `parked`.
+    /// Those of `approved` and `parked` whose call the end of the run closed.
     pub parked_at_run_end: u64,
     /// Unpaid and still being retried.
     pub retrying: u64,
-    /// Unpaid, and the call ended during its only approval. Not in `approved`.
+    /// Those of `approved` that are unpaid because the call ended during the only approval.
     pub unfinished: u64,
 }
 

@@ -25,7 +25,7 @@ pub(crate) struct CallFacts {
     pub(crate) last_decision: Option<bool>,
     /// The caller spoke an approval to the end of its turn.
     pub(crate) has_finished_approval: bool,
-    pub(crate) is_hold_ended_by_run: bool,
+    pub(crate) is_ended_by_run: bool,
     pub(crate) has_single_loss: bool,
     /// What followed the caller's last approval, unless the log shows a payment.
     pub(crate) unpaid_approval: Option<String>,
@@ -192,7 +192,6 @@ impl Findings {
             unpaid_examples: calls
                 .iter()
                 .filter(|call| !index.payments.contains_key(call.caller_number.as_str()))
-                .filter(|call| call.has_finished_approval && !call.is_hold_ended_by_run)
                 .filter_map(|call| call.call_id.zip(call.unpaid_approval.clone()))
                 .take(MAX_EXAMPLES_PER_KEY)
                 .collect(),
@@ -329,25 +328,26 @@ impl<'a> LedgerIndex<'a> {
         for (caller_number, calls) in calls_by_caller {
             let is_paid = self.payments.contains_key(caller_number);
             let is_finished = is_paid || calls.iter().any(|call| call.has_finished_approval);
+            let mut actions = calls.iter().flat_map(|call| &call.actions);
+            let last_state = actions
+                .rfind(|action| action.is_payout)
+                .map(|action| action.state);
             if let Some(call) = calls.iter().rfind(|call| call.last_decision.is_some()) {
                 match (call.last_decision == Some(true), is_paid) {
-                    (true, _) if !is_finished => counts.unfinished += 1,
-                    (true, false) if call.is_hold_ended_by_run => {
-                        counts.parked_at_run_end += 1;
-                        continue;
-                    }
                     (true, _) => {
                         counts.approved += 1;
                         counts.paid += u64::from(is_paid);
+                        counts.unfinished += u64::from(!is_finished);
+                        counts.parked_at_run_end += u64::from(
+                            !is_paid
+                                && call.is_ended_by_run
+                                && last_state == Some(ActionState::Parked),
+                        );
                     }
                     (false, false) => counts.withdrawn += 1,
                     (false, true) => counts.withdrawn_late += 1,
                 }
             }
-            let mut actions = calls.iter().flat_map(|call| &call.actions);
-            let last_state = actions
-                .rfind(|action| action.is_payout)
-                .map(|action| action.state);
             counts.parked += u64::from(last_state == Some(ActionState::Parked) && !is_paid);
             counts.retrying += u64::from(last_state == Some(ActionState::Unfinished) && !is_paid);
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::Record;
-use kiln_protocol::{CallId, Epoch, FRAME_DURATION, Timestamp};
+use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
 
 use crate::observation::{NO_AUDIO, compute_digest};
 
@@ -23,7 +23,7 @@ pub struct LoggedCall {
     pub frames: LoggedFrames,
 }
 
-/// Consecutive logged frames, at about 6 bytes each.
+/// Consecutive logged frames, at about 5 bytes each.
 #[derive(Debug, Clone, Default)]
 pub struct LoggedFrames {
     pub(crate) digests: Vec<u32>,
@@ -41,15 +41,12 @@ pub(crate) struct FrameSample {
     pub(crate) sequence: u32,
     pub(crate) leg: u16,
     client_clock_us: u64,
-    played_epoch: Epoch,
-    played_frame_count: u32,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
 struct FrameOffsets {
     /// The frame's clock, rounded down, less the sample's clock and 20 ms for each frame since.
     clock_ticks: i8,
-    played_frame_count: u8,
 }
 
 /// The client's state when it was given a frame.
@@ -57,20 +54,6 @@ struct FrameOffsets {
 pub(crate) struct FrameArrival {
     pub(crate) leg: u16,
     pub(crate) clock: Timestamp,
-    pub(crate) played_epoch: Epoch,
-    played_frame_count: u32,
-}
-
-impl FrameArrival {
-    /// Returns a lower bound on the agent frames played since `earlier`.
-    pub(crate) fn count_played_since(&self, earlier: &Self) -> u32 {
-        if self.played_epoch == earlier.played_epoch {
-            self.played_frame_count
-                .saturating_sub(earlier.played_frame_count)
-        } else {
-            self.played_frame_count
-        }
-    }
 }
 
 impl FrameSample {
@@ -93,21 +76,15 @@ impl FrameSample {
 
     /// Returns `None` if `frame` cannot be expressed relative to this sample.
     fn compute_offsets(&self, frame: &Self) -> Option<FrameOffsets> {
-        if !self.implies_number(frame.index, frame.leg, frame.sequence)
-            || self.played_epoch != frame.played_epoch
-        {
+        if !self.implies_number(frame.index, frame.leg, frame.sequence) {
             return None;
         }
         let clock_offset_us = frame
             .client_clock_us
             .wrapping_sub(self.advance_to(frame.index).client_clock_us)
             as i64;
-        let played_frame_count = frame
-            .played_frame_count
-            .checked_sub(self.played_frame_count)?;
         Some(FrameOffsets {
             clock_ticks: clock_offset_us.div_euclid(CLOCK_TICK_US).try_into().ok()?,
-            played_frame_count: played_frame_count.try_into().ok()?,
         })
     }
 }
@@ -124,8 +101,6 @@ impl LoggedFrames {
                 sequence: frame.sequence,
                 leg: frame.leg,
                 client_clock_us: frame.client_clock_us,
-                played_epoch: frame.played_epoch,
-                played_frame_count: frame.played_frame_count,
             };
             let offsets = self
                 .samples
@@ -192,18 +167,7 @@ impl LoggedFrames {
                     .client_clock_us
                     .saturating_add_signed(clock_offset_us),
             ),
-            played_epoch: sample.played_epoch,
-            played_frame_count: sample.played_frame_count + u32::from(offsets.played_frame_count),
         }
-    }
-
-    /// Iterates over the arrivals at `indexes`, each after its predecessor. Index 0 is skipped.
-    pub(crate) fn iter_arrival_pairs(
-        &self,
-        indexes: Range<u32>,
-    ) -> impl Iterator<Item = [FrameArrival; 2]> {
-        (indexes.start.max(1)..indexes.end)
-            .map(|index| [self.get_arrival(index - 1), self.get_arrival(index)])
     }
 
     pub(crate) fn has_loss(&self, indexes: &Range<u32>) -> bool {
@@ -258,8 +222,8 @@ mod tests {
                     flags: 0,
                     keypad: 0,
                     client_clock_us: u64::from(sequence) * 21_000,
-                    played_epoch: Epoch::default(),
-                    played_frame_count: sequence * 6,
+                    played_epoch: Default::default(),
+                    played_frame_count: 0,
                     audio: [sequence as u8; 160],
                 }]);
             }
@@ -276,10 +240,7 @@ mod tests {
         );
         for index in 0..100 {
             let arrival = joined.get_arrival(index);
-            assert_eq!(
-                (arrival.clock.as_micros(), arrival.played_frame_count),
-                (u64::from(index) * 21_000, index * 6)
-            );
+            assert_eq!(arrival.clock.as_micros(), u64::from(index) * 21_000);
         }
     }
 }

@@ -320,6 +320,11 @@ impl CallObservation {
         });
     }
 
+    /// Returns whether the caller's last decision was an approval.
+    pub fn find_last_decision(&self) -> Option<bool> {
+        Some(self.decisions.last()?.is_approval)
+    }
+
     /// Records that the caller hung up because the run ended.
     pub fn record_run_end(&mut self) {
         self.is_ended_by_run = true;

@@ -97,6 +97,7 @@ fn add_report(
     Report {
         violations,
         checked,
+        excused,
         payouts,
         ..
     }: Report,
@@ -107,6 +108,9 @@ fn add_report(
             &violation.key.to_string(),
             format!("call {}: {}", violation.call, violation.explanation),
         );
+    }
+    for (exemption, count) in excused.iter_counts() {
+        (outcome.coverage).add_count(format_args!("excused.{exemption:?}"), count);
     }
     for (name, count) in [
         ("checked.calls", checked.calls),

@@ -174,6 +174,14 @@ impl Persona {
         }
     }
 
+    /// Returns whether the caller has heard that the payout was made, or could not be confirmed.
+    pub(crate) fn has_heard_payout_result(&self) -> bool {
+        matches!(
+            self.payout_state,
+            PayoutState::Paid | PayoutState::Unconfirmed
+        )
+    }
+
     /// Returns the next kind of turn in the caller's own plan for the call.
     fn choose_next_topic(&mut self, time: Duration, rng: &mut SmallRng) -> TurnKind {
         if !self.call.has_given_policy {

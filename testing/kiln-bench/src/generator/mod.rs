@@ -26,6 +26,8 @@ use crate::workload::Workload;
 
 /// Calls whose sessions are prefetched together, so that their cache misses overlap.
 const BATCH_SIZE: usize = 16;
+/// After the last phase, a caller who has approved waits this long for the result, so every approval is judged.
+const PAYOUT_RESULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// One of `count` equal shares of a workload's callers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -386,7 +388,10 @@ impl Generator {
             return;
         }
         let now = clock - self.start;
-        let result = if now >= self.schedule.get_end() {
+        let run_end = self.schedule.get_end();
+        let result = if now >= run_end + PAYOUT_RESULT_TIMEOUT
+            || (now >= run_end && !session.is_awaiting_payout())
+        {
             Err(EndReason::HungUp)
         } else if self.schedule.is_trunk_down(*trunk_index, now) {
             Err(EndReason::TrunkFailure)
@@ -461,6 +466,10 @@ fn record_turns(
     metrics: &mut Metrics,
 ) {
     for turn in session.take_finished_turns() {
+        // Later turns have no load beside them.
+        if turn.end_time > schedule.get_end() {
+            continue;
+        }
         let labels = TurnLabels {
             // A turn that a fault caught while it waited for its reply belongs to the fault.
             period: schedule.get_interval_period(turn.end_time, turn.get_wait_end()),

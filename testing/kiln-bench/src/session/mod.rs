@@ -15,7 +15,7 @@ use self::agent_word::{AgentWord, ReceivedFrame};
 use self::conversation::Conversation;
 use self::uplink::{MAX_PLANNED_FRAME_COUNT, Uplink};
 use crate::acoustics::Acoustics;
-use crate::caller::{Behavior, TurnMeasurement};
+use crate::caller::{Behavior, Persona, TurnMeasurement};
 use crate::metrics::Metrics;
 use crate::prefetch::prefetch_value;
 use crate::random::{derive_rng, derive_seed};
@@ -393,6 +393,14 @@ impl<B: Behavior> Session<B> {
                 uplink: self.uplink,
             },
         )
+    }
+}
+
+impl Session<Persona> {
+    /// Returns whether the caller has begun an approval, and has neither withdrawn it nor heard its result.
+    pub fn is_awaiting_payout(&self) -> bool {
+        self.conversation.observation.find_last_decision() == Some(true)
+            && !self.conversation.caller.behavior.has_heard_payout_result()
     }
 }
 

@@ -141,6 +141,23 @@ fn caller_approves_one_payout_before_her_call_ends() {
 }
 
 #[test]
+fn caller_who_has_approved_hears_the_result_after_the_last_phase() {
+    let mut workload = build_fluent_workload();
+    for caller_type in workload.caller_types.values_mut() {
+        caller_type.payout_probability = 1.0;
+        caller_type.call_duration_s = kiln_models::LogNormal::new(20.0, 80.0).unwrap();
+    }
+    for call in play_workload(&workload, 60, build_behavior()).calls {
+        let timeline = format!("{:?}", call.timeline);
+        assert_eq!(
+            call.observation.find_last_decision() == Some(true),
+            timeline.contains("has been paid"),
+            "{timeline}"
+        );
+    }
+}
+
+#[test]
 fn disconnected_trunk_ends_its_calls_without_counting_them_as_dropped() {
     let mut workload = build_fluent_workload();
     workload.faults = vec![toml::from_str("at_s = 50\nduration_s = 20\naction = 'disconnect'\nrole = 'trunk'\ntrunk = 'carrier_a'").unwrap()];

@@ -115,7 +115,7 @@ impl CallCheck<'_> {
             .observation
             .decisions
             .last()
-            .filter(|decision| decision.is_approval && self.has_finished_approval())?;
+            .filter(|decision| decision.is_approval)?;
         let frame = approval.first_frame;
         let mut description = format!(
             "call {}: approval at frame {frame} of {}",

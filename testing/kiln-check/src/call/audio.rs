@@ -9,7 +9,6 @@ use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
-use super::held::count_frames;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::{AudioDisorder, StaleAudio};
 use crate::observation::{HeardRun, Transport, WordKind};
@@ -66,7 +65,7 @@ impl CallCheck<'_> {
     pub(super) fn check_stale_audio(&mut self, log_indexes: &LogIndexes) {
         let offsets = self.estimate_clock_offsets(log_indexes);
         // Each entry cancels every epoch below it. The log orders them by epoch.
-        let mut cancellations: Vec<(Epoch, Timestamp, &Record)> = Vec::new();
+        let mut cancellations: Vec<(Epoch, Timestamp)> = Vec::new();
         let mut previous_clock_us = 0;
         for record in &self.log.records {
             let new_epoch = match &record.kind {
@@ -82,7 +81,7 @@ impl CallCheck<'_> {
             if let Some(new_epoch) = new_epoch {
                 let time = self.map_record_time(record, &offsets);
                 self.findings.checked.cancellations += u64::from(time.is_some());
-                cancellations.push((new_epoch, time.unwrap_or(Timestamp::MAX), record));
+                cancellations.push((new_epoch, time.unwrap_or(Timestamp::MAX)));
             }
         }
 
@@ -95,20 +94,15 @@ impl CallCheck<'_> {
                 continue;
             };
             let index = cancellations.partition_point(|(new_epoch, ..)| *new_epoch <= epoch);
-            if let Some((_, cancelled_at, _)) = cancellations.get(index)
+            if let Some((_, cancelled_at)) = cancellations.get(index)
                 && run.last_arrival - *cancelled_at > MAX_STALE_TIME
             {
                 stale_runs.entry(index).or_default().push(run);
             }
         }
         for (index, runs) in stale_runs {
-            let (new_epoch, cancelled_at, record) = cancellations[index];
-            if self.has_stopped_in_time(record, new_epoch, MAX_STALE_TIME) {
-                self.findings.excused.add(
-                    Exemption::FramesHeldAfterFence,
-                    u64::from(count_frames(runs.iter().copied())),
-                );
-            } else if let Some(last) = runs.last()
+            let (new_epoch, cancelled_at) = cancellations[index];
+            if let Some(last) = runs.last()
                 && !self.exempt_audio_held_by_gateway(runs.iter().copied())
             {
                 let explanation = format!(
@@ -131,7 +125,14 @@ impl CallCheck<'_> {
     /// A carrier delivers a fixed prompt without its epoch. Returns the newest epoch in which the
     /// prompt of `run` had started, unless a takeover can have lost the record of a newer one.
     fn find_prompt_epoch(&self, run: &HeardRun, offsets: &ClockOffsets) -> Option<Epoch> {
-        (self.log.records.iter().rev())
+        let is_after_run = |record: &Record| {
+            (self.map_record_time(record, offsets))
+                .is_some_and(|time| time > run.last_arrival + FRAME_DURATION)
+        };
+        // A term has lost no record that precedes one of its logged records.
+        let records = &self.log.records;
+        let next_index = records.iter().rposition(|record| !is_after_run(record))? + 1;
+        (records.iter().take(next_index + 1).rev())
             .take_while(|record| !matches!(record.kind, Some(Kind::TermStarted(_))))
             .find_map(|record| {
                 let Some(Kind::SegmentStarted(segment)) = &record.kind else {
@@ -140,8 +141,7 @@ impl CallCheck<'_> {
                 let mut words = segment.text.split_whitespace();
                 (segment.is_fixed_prompt
                     && words.nth(run.first.word_index.into()) == Some(run.first.text.as_str())
-                    && (self.map_record_time(record, offsets))
-                        .is_none_or(|time| time <= run.last_arrival + FRAME_DURATION))
+                    && !is_after_run(record))
                 .then_some(segment.epoch)
             })
     }

@@ -82,50 +82,11 @@ impl CallCheck<'_> {
         })
     }
 
-    /// Returns whether the caller's last decision was an approval.
-    pub(super) fn find_last_decision(&self) -> Option<bool> {
-        Some(self.observation.decisions.last()?.is_approval)
-    }
-
     pub(super) fn has_finished_approval(&self) -> bool {
         let is_finished = |decision: &Decision| {
             decision.is_approval && decision.end_frame <= self.count_sent_frames()
         };
         self.observation.decisions.iter().any(is_finished)
-    }
-
-    pub(super) fn is_hold_ended_by_run(&self) -> bool {
-        self.observation.is_ended_by_run
-            && self.find_approval_before(u32::MAX).is_some_and(|approval| {
-                let announcement_hold_end = (self.find_announcement_end(approval.first_frame))
-                    .map_or(0, |frame| frame + FRAMES_AFTER_ANNOUNCEMENT);
-                approval.withdrawal_frame.is_none()
-                    && self.count_sent_frames()
-                        <= approval.hold_end_frame.max(announcement_hold_end)
-            })
-    }
-
-    /// Returns the end of the first complete announcement after `first_frame`, or else of the last
-    /// incomplete one. The agent repeats an announcement that the caller interrupts.
-    fn find_announcement_end(&self, first_frame: u32) -> Option<u32> {
-        let mut end_frame = self.find_announcement(first_frame)?.end;
-        let complete_end_frame = (self.iter_runs_after(first_frame))
-            .find(|run| {
-                !run.first.is_fixed_prompt
-                    && run.first.text.as_str() == "moment."
-                    && run.ends_word()
-            })
-            .map_or(u32::MAX, |run| {
-                self.observation.count_frames_by(run.get_min_last_arrival())
-            });
-        while end_frame < complete_end_frame
-            && let Some(next) = self
-                .find_announcement(end_frame)
-                .filter(|next| next.end > end_frame)
-        {
-            end_frame = next.end;
-        }
-        Some(end_frame)
     }
 
     /// Returns the last approval that began before `end_frame`.

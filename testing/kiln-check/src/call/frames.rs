@@ -18,6 +18,8 @@ use crate::observation::{NO_AUDIO, Transport};
 const MIN_GAP_FRAMES: usize = 3;
 /// The caller's line must close within 2 s of the agent's hang-up or transfer.
 const MAX_FRAMES_AFTER_CLOSE: usize = 100;
+/// TCP delays an acknowledgement by at most 200 ms.
+const MAX_UNCONFIRMED_FRAMES: u32 = 10;
 
 /// Where the log has each frame that the caller sent.
 pub(super) struct LogIndexes {
@@ -302,7 +304,7 @@ impl CallCheck<'_> {
         let (unconfirmed, delivered): (Vec<_>, Vec<_>) = observation
             .iter_delivered(frames.start as u32..frames.end as u32)
             .filter(|frame| !log_indexes.late_frames.contains_key(frame))
-            .partition(|frame| observation.is_unconfirmed(*frame));
+            .partition(|frame| self.is_unconfirmed_frame_exempt(*frame));
         self.findings
             .excused
             .add(Exemption::FramesUnconfirmed, unconfirmed.len() as u64);
@@ -311,6 +313,19 @@ impl CallCheck<'_> {
         {
             self.check_gateway_gap(frames[0], frames.len(), has_logged_gap);
         }
+    }
+
+    /// A healthy gateway must read its socket, so only the frames in flight may be unconfirmed.
+    fn is_unconfirmed_frame_exempt(&self, frame: u32) -> bool {
+        let observation = self.observation;
+        let has_fault = || {
+            (observation.find_gateway(frame)).is_some_and(|gateway| {
+                (self.faults).has_gateway_fault(gateway, observation.get_delivery_time(frame))
+            })
+        };
+        observation.unconfirmed_frames.iter().any(|frames| {
+            frames.contains(&frame) && (frames.end - frame <= MAX_UNCONFIRMED_FRAMES || has_fault())
+        })
     }
 
     /// Judges `count` missing frames, from `first` on, that were all delivered to the same gateways.

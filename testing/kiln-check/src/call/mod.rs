@@ -43,20 +43,20 @@ impl Findings {
             findings: self,
         };
         let log_indexes = check.check_frames();
-        let word_steps = check.check_words(&log_indexes);
+        check.check_words(&log_indexes);
         check.check_key_presses(&log_indexes);
         check.check_audio_order();
         check.check_stale_audio(&log_indexes);
         check.check_barge_ins(&log_indexes);
-        check.check_talk_overs(&log_indexes, &word_steps);
+        check.check_talk_overs();
         let facts = CallFacts {
             call_id,
             caller_number: observation.caller_number.clone(),
             statements: check.check_replies(),
             actions: check.collect_actions(&log_indexes),
             unpaid_approval: check.describe_unpaid_approval(),
-            last_decision: check.find_last_decision(),
-            is_hold_ended_by_run: check.is_hold_ended_by_run(),
+            last_decision: observation.find_last_decision(),
+            is_ended_by_run: observation.is_ended_by_run,
             has_single_loss: observation.has_single_loss,
             has_finished_approval: check.has_finished_approval(),
         };

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kiln_check::Exemption;
 use kiln_check::GatewayFaultKind::*;
 use kiln_check::ViolationKey::{self, *};
 use kiln_check::{CallObservation, PayoutCounts, Report, Transport, WordKind};
@@ -225,9 +224,14 @@ fn only_frames_that_cross_the_agents_hang_up_are_exempt() {
 
 #[test]
 fn frames_left_in_the_send_queue_need_not_be_logged() {
-    for (unconfirmed_count, expected) in [(30, None), (20, None), (19, Some(FramesLost))] {
+    for (logged_count, unconfirmed_count, expected) in [
+        (990, 30, None),
+        (990, 10, None),
+        (990, 9, Some(FramesLost)),
+        (989, 30, Some(FramesLost)),
+    ] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history.logged_frames.truncate(980);
+            history.logged_frames.truncate(logged_count);
             history.unconfirmed_count = unconfirmed_count;
         });
     }
@@ -266,51 +270,33 @@ fn takeover_is_timed_from_the_resume_that_it_echoes() {
 }
 
 #[test]
-fn stale_audio_is_reported_apart_only_if_it_passed_the_fence_in_time() {
+fn stale_audio_counts_although_it_passed_the_fence_in_time() {
     // The last frame of the offer arrives 400 ms after the cancellation.
-    for (transport, delay_ms, expected) in [
-        (Transport::Carrier, 340, None),
-        (Transport::Carrier, 280, Some(StaleAudio)),
-        (Transport::Ingest, 340, Some(StaleAudio)),
-    ] {
-        let report = assert_key_on(transport, expected, |history| {
+    for delay_ms in [280, 340] {
+        assert_key(StaleAudio, |history| {
             history.downlink_delay = Duration::from_millis(delay_ms);
             history.records[3].frame_count = 159;
             history.records[3].client_clock_us = history.get_client_clock(159);
         });
-        assert_eq!(
-            report.excused.get_count(Exemption::FramesHeldAfterFence) > 0,
-            expected.is_none()
-        );
     }
 }
 
 #[test]
-fn talk_over_is_reported_apart_only_if_it_passed_the_fence_in_time() {
+fn talk_over_counts_although_it_passed_the_fence_in_time() {
     // The reply arrives 200 ms into the caller's word.
-    for (transport, delay_ms, expected) in [
-        (Transport::Carrier, 100, None),
-        (Transport::Carrier, 80, Some(TalkOvers)),
-        (Transport::Ingest, 100, Some(TalkOvers)),
-    ] {
-        let report = assert_key_on(transport, expected, |history| {
+    for delay_ms in [80, 100] {
+        assert_key(TalkOvers, |history| {
             history.downlink_delay = Duration::from_millis(delay_ms);
-            history
-                .spoken_words
-                .push(("also", CONFIRMATION_FRAME - 9, WordKind::Speech));
+            (history.spoken_words).push(("also", CONFIRMATION_FRAME - 9, WordKind::Speech));
         });
-        assert_eq!(
-            report.excused.get_count(Exemption::FramesHeldAfterFence) > 0,
-            expected.is_none()
-        );
     }
 }
 
 #[test]
-fn approval_counts_once_its_turn_is_finished() {
-    for (first_frame, approved) in [
-        (FRAME_COUNT - WORD_FRAMES, 1),
-        (FRAME_COUNT - WORD_FRAMES + 1, 0),
+fn approval_counts_although_its_turn_is_unfinished() {
+    for (first_frame, unfinished) in [
+        (FRAME_COUNT - WORD_FRAMES, 0),
+        (FRAME_COUNT - WORD_FRAMES + 1, 1),
     ] {
         let report = assert_key(None, |history| {
             remove_confirmation(history);
@@ -319,8 +305,8 @@ fn approval_counts_once_its_turn_is_finished() {
             history.approval_frame = Some(first_frame);
         });
         let expected = PayoutCounts {
-            approved,
-            unfinished: 1 - approved,
+            approved: 1,
+            unfinished,
             ..Default::default()
         };
         assert_eq!(report.payouts, expected);
@@ -699,51 +685,15 @@ fn withdrawal_that_the_line_lost_is_not_excused() {
 }
 
 #[test]
-fn hold_that_the_end_of_the_run_cuts_short_is_not_counted_as_approved() {
-    for (approval_frame, expected_counts) in [(800, (1, 0)), (900, (0, 1))] {
-        let Report { payouts, .. } = assert_key(None, |history| {
-            end_run_before_payout(history, approval_frame)
-        });
-        assert_eq!(
-            (payouts.approved, payouts.parked_at_run_end),
-            expected_counts
-        );
-    }
-}
-
-fn end_run_before_payout(history: &mut History, approval_frame: u32) {
-    remove_confirmation(history);
-    history.records.truncate(3);
-    history.ledger.pop();
-    history.approval_frame = Some(approval_frame);
-    history.prepare_observation = CallObservation::record_run_end;
-}
-
-#[test]
-fn repeated_announcement_extends_the_hold_only_after_an_interrupted_one() {
-    for (last_word, expected_counts) in [("2400", (0, 1)), ("moment.", (1, 0))] {
-        let mut history = History::new(Transport::Ingest);
-        let index = (history.agent_frames).partition_point(|frame| frame.content.turn < 2);
-        let mut frames = history.agent_frames.split_off(index).into_iter();
-        end_run_before_payout(&mut history, 800);
-        for (text, first_frame, step) in [
-            ("Paying", 860, 0),
-            (last_word, 870, 0),
-            ("Paying", 950, 1),
-            ("moment.", 960, 1),
-        ] {
-            for (index, mut frame) in (first_frame..first_frame + WORD_FRAMES).zip(&mut frames) {
-                (frame.content.text, frame.content.step) = (text.into(), step);
-                frame.arrived_at = get_frame_time(index);
-                history.agent_frames.push(frame);
-            }
-        }
-        let payouts = history.build_report().payouts;
-        assert_eq!(
-            (payouts.approved, payouts.parked_at_run_end),
-            expected_counts
-        );
-    }
+fn approval_counts_although_the_run_ends_in_its_hold() {
+    let Report { payouts, .. } = assert_key(None, |history| {
+        remove_confirmation(history);
+        history.records.truncate(3);
+        history.ledger.pop();
+        history.approval_frame = Some(900);
+        history.prepare_observation = CallObservation::record_run_end;
+    });
+    assert_eq!((payouts.approved, payouts.paid), (1, 0));
 }
 
 #[test]
@@ -926,9 +876,14 @@ fn loss_flags_are_a_gateway_gap_only_if_another_gateway_sets_them_all() {
 }
 
 #[test]
-fn unconfirmed_frames_must_be_a_logged_gap() {
-    for (leg, expected) in [(1, None), (0, Some(FramesLost))] {
+fn unconfirmed_frames_must_be_a_logged_gap_at_a_faulty_gateway() {
+    for (leg, faulty_gateway, expected) in [
+        (1, 0, None),
+        (0, 0, Some(FramesLost)),
+        (1, 1, Some(FramesLost)),
+    ] {
         assert_key_on(Transport::Carrier, expected, |history| {
+            history.add_gateway_fault(faulty_gateway, 800..900, Pause);
             history.unconfirmed_count = 200;
             add_gap_before_leg(history, leg);
         });
@@ -971,9 +926,9 @@ fn speech_that_the_gateway_left_unread_does_not_excuse_a_talk_over() {
 }
 
 #[test]
-fn uncommitted_word_protects_its_pause_unless_it_lost_over_half_of_its_frames() {
-    for (lost_count, expected) in [(5, Some(TalkOvers)), (6, None)] {
-        assert_key(expected, |history| {
+fn uncommitted_word_protects_its_pause_however_many_frames_it_lost() {
+    for lost_count in [5, 6, WORD_FRAMES] {
+        assert_key(TalkOvers, |history| {
             history
                 .spoken_words
                 .push(("because", 550, WordKind::Speech));
@@ -1001,6 +956,17 @@ fn fixed_prompt_on_a_carrier_is_stale_after_its_epoch() {
                 ..Default::default()
             };
             history.add_record(cancellation_frame, Kind::EpochRaised(raised));
+            // A later takeover cannot have lost a record that precedes this one.
+            let raised = EpochRaised {
+                epoch: Epoch::new(1, 4),
+                ..Default::default()
+            };
+            history.add_record(850, Kind::EpochRaised(raised));
+            let started = TermStarted {
+                term: 2,
+                ..Default::default()
+            };
+            history.add_record(900, Kind::TermStarted(started));
         });
     }
 }
