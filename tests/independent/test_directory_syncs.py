@@ -1,6 +1,6 @@
 """Every durable name gets a sync of its directory.
 
-The `power` mix cannot show a missing one, because any sync on ext4 commits earlier directory changes.
+The `power` mix misses that, because any sync on ext4 commits earlier directory changes.
 """
 
 import os
