@@ -19,6 +19,8 @@ pub use layout::{LocalOptions, plan_local_cluster};
 pub use local::LocalCluster;
 pub use ports::PortReservation;
 pub use supervisor::{LaunchOptions, Supervisor};
-pub use supervisor_lock::{ensure_not_running, find_supervisor, list_uninherited_variables};
+pub use supervisor_lock::{
+    ensure_not_running, ensure_same_file, find_supervisor, is_file_open, list_uninherited_variables,
+};
 pub use topology::{NodeKind, NodeSpec, Port};
 pub use usage::{RoleUsage, Usage, read_cpu_seconds};

@@ -385,7 +385,7 @@ impl Process {
                 &self.node.name,
                 "--config",
             ])
-            .arg(&config.path);
+            .arg(config.find_current_path());
         if let NodeKind::Worker { stage } = self.node.kind {
             command.args(["--stage", stage.name()]);
         }

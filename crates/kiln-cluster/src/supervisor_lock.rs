@@ -1,8 +1,9 @@
 //! The lock file by which commands find a machine's supervisor.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -25,6 +26,10 @@ pub(crate) fn read_pid(path: &Path) -> Option<Pid> {
 
 /// Returns the process id of the running supervisor of `host`, or of all hosts.
 pub fn find_supervisor(config: &ClusterConfig, host: Option<&str>) -> Option<Pid> {
+    find_lock_holder(config, host).or_else(|| find_supervisor_with_other_data(config, host))
+}
+
+fn find_lock_holder(config: &ClusterConfig, host: Option<&str>) -> Option<Pid> {
     let path = get_lock_path(config, host);
     match File::open(&path) {
         Ok(file) => file.try_lock_shared().err().and_then(|_| read_pid(&path)),
@@ -54,31 +59,91 @@ fn find_holder_of_deleted_file(path: &Path) -> Option<Pid> {
                 .join(path.strip_prefix(ancestor).ok()?),
         )
     };
-    let target = FDTarget::Path(
-        format!(
-            "{} (deleted)",
-            path.ancestors().find_map(resolve)?.display()
-        )
-        .into(),
+    let target = format!(
+        "{} (deleted)",
+        path.ancestors().find_map(resolve)?.display()
     );
-    let is_holder = |process: &Process| {
-        process
-            .cmdline()
-            .is_ok_and(|arguments| arguments.iter().any(|argument| argument == "cluster"))
-            && process
-                .fd()
-                .into_iter()
-                .flatten()
-                .flatten()
-                .any(|descriptor| descriptor.target == target)
+    find_cluster_process(|process| has_open_file(process, |path| path == Path::new(&target)))
+}
+
+/// Finds the supervisor that was started from this cluster file before its `data_directory` changed.
+fn find_supervisor_with_other_data(config: &ClusterConfig, host: Option<&str>) -> Option<Pid> {
+    let read_inode = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    let (inode, lock_path) = (read_inode(&config.path)?, get_lock_path(config, host));
+    let lock_path = lock_path.canonicalize().unwrap_or(lock_path);
+    find_cluster_process(|process| {
+        // A container may have another file at the same path.
+        let path = read_config_path(process)
+            .map(|path| format!("/proc/{}/root{}", process.pid, path.display()));
+        path.is_some_and(|path| read_inode(path.as_ref()) == Some(inode))
+            && has_open_file(process, |path| {
+                path != lock_path && path.file_name() == lock_path.file_name()
+            })
+    })
+}
+
+fn iter_processes() -> impl Iterator<Item = Process> {
+    procfs::process::all_processes()
+        .into_iter()
+        .flatten()
+        .flatten()
+}
+
+fn find_cluster_process(is_match: impl Fn(&Process) -> bool) -> Option<Pid> {
+    let process = iter_processes().find(|process| {
+        (process.cmdline().iter().flatten()).any(|argument| argument == "cluster")
+            && is_match(process)
+    });
+    Pid::from_raw(process?.pid)
+}
+
+fn has_open_file(process: &Process, is_match: impl Fn(&Path) -> bool) -> bool {
+    (process.fd().into_iter().flatten().flatten())
+        .any(|descriptor| matches!(descriptor.target, FDTarget::Path(path) if is_match(&path)))
+}
+
+/// Returns whether a process that this user may inspect has the file at `path` open.
+pub fn is_file_open(path: &Path) -> bool {
+    path.canonicalize().is_ok_and(|target| {
+        iter_processes().any(|process| has_open_file(&process, |path| path == target))
+    })
+}
+
+/// Returns the cluster file that a `kiln` process was given.
+fn read_config_path(process: &Process) -> Option<PathBuf> {
+    let mut arguments = (process.cmdline().ok()?.into_iter())
+        .skip_while(|argument| !argument.starts_with("--config"));
+    let path: OsString = match arguments.next() {
+        Some(argument) => (argument.strip_prefix("--config=").map(str::to_owned))
+            .or(arguments.next())?
+            .into(),
+        None => process.environ().ok()?.remove(OsStr::new("KILN_CONFIG"))?,
     };
-    Pid::from_raw(
-        procfs::process::all_processes()
-            .ok()?
-            .flatten()
-            .find(is_holder)?
-            .pid,
-    )
+    Some(process.cwd().ok()?.join(path))
+}
+
+/// Fails if the supervisor of `host` would not apply the settings of `config`.
+pub fn ensure_same_file(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
+    let Some(pid) = find_supervisor(config, host) else {
+        return Ok(());
+    };
+    ensure!(
+        find_lock_holder(config, host).is_some(),
+        "`data_directory`: the nodes run with another one; run `kiln cluster down`, move the data, then run `kiln cluster up`"
+    );
+    let path = Process::new(pid.as_raw_pid())
+        .ok()
+        .and_then(|process| read_config_path(&process));
+    if let Some(Ok(running)) = path.map(|path| ClusterConfig::load_unchecked(&path)) {
+        ensure!(
+            running.path == config.path
+                || running.compute_file_digest()? == config.compute_file_digest()?,
+            "the nodes read {}, which differs from {}; change that file",
+            running.path.display(),
+            config.path.display()
+        );
+    }
+    Ok(())
 }
 
 /// Fails if a supervisor on this machine runs the nodes of `host`, or of any host if it is `None`.

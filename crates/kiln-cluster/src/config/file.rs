@@ -56,6 +56,9 @@ pub struct ClusterFile {
     /// The command line's changes to the file, which a reload applies again.
     #[serde(skip)]
     pub applied_overrides: Vec<super::Override>,
+    /// The absolute path from which it was loaded, with its symbolic links.
+    #[serde(skip)]
+    pub source_path: Option<PathBuf>,
     /// This is an earlier version of the file, from which a removed node runs until it has drained.
     #[serde(skip)]
     pub is_superseded: bool,

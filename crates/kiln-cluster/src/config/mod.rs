@@ -49,7 +49,9 @@ impl ClusterConfig {
     /// Reads and validates the cluster file at `path`.
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
         let mut config = Self::load_unchecked(path)?;
+        let source_path = config.file.source_path.take();
         config.file = config.file.apply_overrides(overrides)?;
+        config.file.source_path = source_path;
         config.file.applied_overrides = overrides.to_vec();
         config.validate()?;
         Ok(config)
@@ -58,9 +60,25 @@ impl ClusterConfig {
     /// Only parses the file, which is enough to find the data directory and stop the nodes.
     pub fn load_unchecked(path: &Path) -> Result<Self> {
         Ok(Self {
-            file: kiln_toml::load_toml(path)?,
+            file: ClusterFile {
+                source_path: Some(std::path::absolute(path)?),
+                ..kiln_toml::load_toml(path)?
+            },
             path: resolve_directory(path)?,
         })
+    }
+
+    /// Returns the path from which to load the file again. It follows a symbolic link that a
+    /// deployment has switched, unless that would move the data directory.
+    pub fn find_current_path(&self) -> &Path {
+        let has_same_data = |path: &&Path| {
+            Self::load_unchecked(path).is_ok_and(|current| {
+                let [new, old] =
+                    [&current, self].map(|config| config.get_data_path("").canonicalize().ok());
+                new == old
+            })
+        };
+        (self.file.source_path.as_deref().filter(has_same_data)).unwrap_or(&self.path)
     }
 
     /// Checks the top-level keys and the hosts. Each role checks its own section.

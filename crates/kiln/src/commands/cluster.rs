@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use kiln_cluster::{
     Cluster, ClusterConfig, Host, LocalOptions, ModelKind, NodeSpec, Override, PortReservation,
-    Supervisor, ensure_not_running, find_supervisor, plan_local_cluster,
+    Supervisor, ensure_not_running, ensure_same_file, find_supervisor, plan_local_cluster,
 };
 use rustix::process::{Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -118,6 +118,7 @@ pub(crate) fn run(
         Command::Reload => reload_cluster(&Cluster::load(config.find_path()?)?, host)?,
         Command::Restart => {
             let cluster = load_checked()?;
+            ensure_same_file(&cluster.config, host)?;
             check_node_environment(&cluster.config, host)?;
             cluster.restart_nodes(host, print_restart)?
         }
@@ -141,6 +142,7 @@ fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
             crate::nodes::console::check_certificate(&crate::nodes::NodeContext { config, spec })?;
         }
     }
+    ensure_same_file(&cluster.config, host)?;
     check_node_environment(&cluster.config, host)?;
     cluster.check_moved_nodes(host)?;
     let outdated_nodes = cluster.list_outdated_nodes(host)?;
@@ -277,7 +279,7 @@ fn start_in_background(
     let mut command = std::process::Command::new(find_program_path()?);
     command
         .args(["cluster", "run", "--inherits-ports", "--config"])
-        .arg(&config.path)
+        .arg(config.find_current_path())
         .args(host.map(|host| format!("--host={host}")));
     command
         .process_group(0)
@@ -364,16 +366,18 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
     supervisor.resume_removed_replicas(host)?;
     let mut reserved_hosts = cluster.config.file.hosts.clone();
     let mut added_ports = Vec::new();
+    let mut applied_config = cluster.config.clone();
     for signal in signals.forever() {
         match signal {
             // `kiln cluster reload` checks the roles' settings, because it may be a newer binary.
-            SIGHUP => match Cluster::load(&cluster.config.path)
+            SIGHUP => match Cluster::load(applied_config.find_current_path())
                 .and_then(|cluster| Ok((list_host_nodes(&cluster, host)?, cluster.config)))
             {
                 Ok((nodes, config)) => {
                     supervisor.reload_nodes();
                     supervisor.set_nodes(&config, nodes);
-                    let mut hosts = config.file.hosts;
+                    let mut hosts = config.file.hosts.clone();
+                    applied_config = config;
                     hosts.retain(|new| {
                         let is_same = |old: &Host| {
                             old.address == new.address && old.first_port == new.first_port

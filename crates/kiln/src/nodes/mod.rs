@@ -14,7 +14,7 @@ pub(crate) mod worker;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use kiln_cluster::{ClusterConfig, NodeKind, NodeSpec, Override, Port};
+use kiln_cluster::{ClusterConfig, ClusterFile, NodeKind, NodeSpec, Override, Port};
 use kiln_net::{Node, NodeOptions};
 use kiln_protocol::node::Stage;
 
@@ -47,8 +47,11 @@ impl NodeArguments {
     pub(crate) fn load_context(&self, command: &str, stage: Option<Stage>) -> Result<NodeContext> {
         let mut config = ClusterConfig::load(self.config.find_path()?, &self.overrides)?;
         if let Some(path) = &self.removed_from {
-            config.file = ClusterConfig::load(path, &self.overrides)?.file;
-            config.file.is_superseded = true;
+            config.file = ClusterFile {
+                source_path: config.file.source_path,
+                is_superseded: true,
+                ..ClusterConfig::load(path, &self.overrides)?.file
+            };
         }
         let iter_candidates = || {
             config.iter_nodes().filter(|node| {

@@ -16,7 +16,7 @@ pub(super) fn watch_reloads(
     let mut signals = signal_hook::iterator::Signals::new([SIGHUP])?;
     let mut context = context.clone();
     let mut reload = move || -> Result<()> {
-        let path = context.config.path.clone();
+        let path = context.config.find_current_path().to_owned();
         context.config = ClusterConfig::load(&path, &context.config.file.applied_overrides)?;
         apply(&context)?;
         node.set_config_digest(ClusterConfig::load_unchecked(&path)?.compute_file_digest()?);

@@ -52,7 +52,7 @@ pub(super) fn spawn_jobs(NodeContext { config, spec }: &NodeContext) -> Result<(
 /// After a drain, keeps a restore from reviving a replica that the cluster file no longer has.
 pub(super) fn record_removal(NodeContext { config, spec }: &NodeContext) -> Result<()> {
     if let NodeKind::Log { group } = spec.kind
-        && let Ok(current) = ClusterConfig::load_unchecked(&config.path)
+        && let Ok(current) = ClusterConfig::load_unchecked(config.find_current_path())
         && current.iter_nodes().all(|node| node.kind != spec.kind)
     {
         let archive = Archive::open(&config.load_archive_settings()?)?;

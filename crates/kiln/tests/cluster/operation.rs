@@ -389,3 +389,48 @@ fn reload_refuses_a_setting_whose_variable_the_supervisor_lacks() {
         "{output:?}"
     );
 }
+
+#[test]
+fn cluster_stops_after_its_data_directory_was_edited() {
+    let directory = start_cluster();
+    let pid = read_pid(&directory, "controller-z0m0-0");
+    edit_file(&directory, |file| {
+        file.data_directory = Some("larger".into())
+    });
+    let outputs = ["reload", "restart", "down"]
+        .map(|command| directory.run_command(&format!("cluster {command}")));
+    edit_file(&directory, |file| file.data_directory = None);
+    assert!(test_kill_process(pid).is_err(), "{outputs:?}");
+    for output in &outputs[..2] {
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("`data_directory`"),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
+fn reload_follows_a_switched_directory_link_and_refuses_another_file() {
+    let directory = ClusterDirectory::new();
+    let run_script = |script| crate::storage::run_script(&directory, script);
+    run_script("mkdir first; ln -s first .kiln");
+    let path = directory.0.path().display();
+    directory.read_output(&format!(
+        "cluster up --calls=3 --set=data_directory={path}/data"
+    ));
+    run_script("cp -r first second; sed -i 's/^calls = 3/calls = 6/' second/cluster.toml");
+    let output = directory.run_command("cluster reload --config=second/cluster.toml");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("first/cluster.toml"),
+        "{output:?}"
+    );
+    run_script("ln -sfn second .kiln");
+    directory.read_output("cluster reload");
+    wait_until(|| {
+        let output = directory.run_command("cluster status --json").stdout;
+        String::from_utf8_lossy(&output)
+            .matches("\"call_capacity\": 2.0")
+            .count()
+            == 3
+    });
+}
