@@ -251,6 +251,17 @@ fn find_introduced_topic(before: &[String]) -> Topic {
     }
 }
 
+/// Returns whether `words` end with a number's name, as in "claim number is", "my mobile is" or
+/// "call me on". A bare keyword may instead end the previous clause.
+pub(super) fn ends_with_public_name(words: &[String]) -> bool {
+    let Some(index) = words.iter().rposition(|word| !is_linking_word(word)) else {
+        return false;
+    };
+    let is_any = |list, word: Option<&String>| word.is_some_and(|word| is_listed(list, word));
+    is_any("number no me us", words.get(index + 1))
+        || (is_any("my our", words[..index].last()) && is_any("is s", words.get(index + 1)))
+}
+
 /// Allows for linking words, and then for one word that may be a misrecognized digit.
 fn ends_with_secret_name(words: &[String]) -> bool {
     let is_name = |words: &[String]| {

@@ -8,8 +8,8 @@ use kiln_protocol::record::{MissingCause, Record, Word};
 
 use super::MIN_UNEXPLAINED_DIGITS;
 use super::numbers::{
-    MAX_CARD_DIGITS, MIN_CARD_DIGITS, Number, Topic, find_numbers, find_topic, is_linking_word,
-    may_follow_secret_name, split_text, starts_with_secret_name,
+    MAX_CARD_DIGITS, MIN_CARD_DIGITS, Number, Topic, ends_with_public_name, find_numbers,
+    find_topic, is_linking_word, may_follow_secret_name, split_text, starts_with_secret_name,
 };
 
 /// Groups of digits within this many words of each other may be one number, said with interruptions.
@@ -50,6 +50,12 @@ pub(super) fn list_caller_numbers(records: &[Record]) -> Vec<SpokenNumber> {
             .rev()
             .take_while(|&index| sources[index].prompt_index == source.prompt_index)
             .all(|index| is_linking_word(&words[index]));
+        if number.topic == Topic::Public
+            && source.follows_payment_keyword
+            && !ends_with_public_name(&words[..start])
+        {
+            number.topic = Topic::Quantity;
+        }
         if is_direct_answer || source.prompt_topic != Topic::Public {
             number.topic = number.topic.max(source.prompt_topic);
         }

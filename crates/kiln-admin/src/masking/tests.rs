@@ -342,3 +342,21 @@ fn late_speech_event_is_masked_by_its_position() {
         [PLACEHOLDER, "80 ms"]
     );
 }
+
+#[test]
+fn after_an_account_came_up_only_a_name_explains_a_number() {
+    let start =
+        "my account has changed so could you please make a note of the new details for later";
+    for (text, is_masked) in [
+        ("when you pay out the claim it is", true),
+        ("when you pay my claim", true),
+        ("as i said on the phone it's", true),
+        ("|what else?|the one for the policy is", true),
+        ("and my mobile is", false),
+        ("and the claim number is", false),
+        ("and call me back on", false),
+    ] {
+        let masked = mask_dialogue(&format!("{start} {text} 71936258"));
+        assert_eq!(masked.ends_with('#'), is_masked, "{masked}");
+    }
+}
