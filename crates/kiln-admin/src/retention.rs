@@ -32,6 +32,14 @@ impl Admin {
 
     /// Like [`Self::enforce_retention`], for the calls that started before `cutoff_unix_ms`.
     pub fn erase_before(&self, cutoff_unix_ms: u64) -> Result<usize, Error> {
+        self.erase_calls_before(cutoff_unix_ms, false)
+    }
+
+    fn erase_calls_before(
+        &self,
+        cutoff_unix_ms: u64,
+        is_index_rebuilt: bool,
+    ) -> Result<usize, Error> {
         let archive = self.reader.archive();
         // Live calls are listed first, so a call that is archived in between is seen in the index.
         let live = self.reader.list_all_live_calls()?;
@@ -65,6 +73,10 @@ impl Admin {
             .list_packs(0..=cutoff_unix_ms)?
             .chunks(PACKS_PER_BATCH)
         {
+            if !is_index_rebuilt && self.has_restored_call(pack_ids, is_spared)? {
+                self.index.clear()?;
+                return Ok(erased_count + self.erase_calls_before(cutoff_unix_ms, true)?);
+            }
             let expire =
                 |id: &ObjectId| self.expire_pack(*id, spared_packs.contains(id), is_spared);
             for result in archive.map_concurrently(pack_ids, expire) {
@@ -132,6 +144,30 @@ impl Admin {
                 erased_count += manifests.len();
             }
         }
+    }
+
+    /// Returns whether the oldest expired call of a pack is still not erased. A backup that is copied
+    /// over the archive brings calls back without a change that the index could follow.
+    fn has_restored_call(
+        &self,
+        pack_ids: &[ObjectId],
+        is_spared: impl Fn(CallId) -> bool + Sync,
+    ) -> Result<bool, Error> {
+        let archive = self.reader.archive();
+        let results = archive.map_concurrently(pack_ids, |&pack_id| {
+            let call_ids = archive
+                .list_pack_parts(pack_id)?
+                .into_iter()
+                .map(|(id, _)| id);
+            let Some(call_id) = call_ids.filter(|&id| !is_spared(id)).min() else {
+                return Ok(false);
+            };
+            Ok((archive.read_manifest(call_id)?)
+                .is_some_and(|manifest| manifest.erased_unix_ms.is_none()))
+        });
+        results.into_iter().try_fold(false, |is_found, result| {
+            Ok(is_found || Error::collect_damage(result, &mut Vec::new())? == Some(true))
+        })
     }
 
     /// Deletes a pack, or keeps only the parts of spared calls. `is_referenced` decides for a pack

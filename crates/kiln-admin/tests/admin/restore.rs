@@ -664,3 +664,22 @@ fn erasure_by_caller_finds_lost_calls_whose_logs_stayed_open_for_hours() {
         assert!(!has_audio(&fixture, call));
     }
 }
+
+#[test]
+fn retention_erases_a_call_again_after_a_backup_is_copied_over_the_archive() {
+    let calls = [make_call(1, 48, ActionStatus::Succeeded)];
+    let (fixture, admin) = create_admin(&calls);
+    let cutoff_ms = kiln_net::read_unix_ms() + 60_000;
+    fixture.create_backup();
+    fixture.delete_from_backup("parked/complete");
+    for _ in 0..2 {
+        assert_eq!(admin.erase_before(cutoff_ms).unwrap(), 1);
+        let manifest = fixture.archive.read_manifest(calls[0].id).unwrap();
+        assert!(manifest.unwrap().erased_unix_ms.is_some());
+        assert_eq!(
+            admin.verify_archive(None, true).unwrap().problems,
+            [].into()
+        );
+        fixture.restore_backup(true);
+    }
+}
