@@ -88,12 +88,11 @@ impl Admin {
             if action.needs_external_deduplication() {
                 self.read_audit_documents(action)?;
             }
-            action.apply_sequence(
-                &self
-                    .reader
-                    .archive()
-                    .read_sequence(&action.release.business_key)?,
-            );
+            let entries = (self.reader.archive()).read_sequence(&action.release.business_key)?;
+            action.apply_sequence(&entries);
+            // The operator may have meant the offer, and not only another call's approval of it.
+            let has_later_dismissal = (entries.iter().skip(action.release.known_length as usize))
+                .any(|entry| entry.kind() == EntryKind::Dismissal);
             // Until the log closes, a gateway may still deliver the caller's last words.
             action.needs_audio_review |= !is_closed && !action.is_sent;
             action.needs_audio_review &= action.state == ActionState::Parked;
@@ -101,6 +100,7 @@ impl Admin {
                 && !self.may_lack_later_calls(call_id)?
                 && action.state == ActionState::Parked
                 && action.obstacle.is_none()
+                && !has_later_dismissal
                 && !action.is_sent
                 && !action.needs_audio_review;
         }
@@ -110,7 +110,9 @@ impl Admin {
     /// Returns whether a restore or an erasure may have removed a later call's refusal unseen.
     pub(crate) fn may_lack_later_calls(&self, call_id: CallId) -> Result<bool, Error> {
         let safeguards = self.safeguards.lock().clone();
-        if call_id.unix_ms() < safeguards.rollback_unix_ms {
+        if call_id.unix_ms() < safeguards.rollback_unix_ms
+            || safeguards.has_erasure_during_damage(call_id)
+        {
             return Ok(true);
         }
         let Some(erased_ms) = safeguards.find_unchecked_erasure_unix_ms(call_id) else {

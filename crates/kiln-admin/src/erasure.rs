@@ -225,6 +225,9 @@ impl Admin {
         call_id: CallId,
         report: &mut ErasureReport,
     ) -> Result<(), Error> {
+        if !self.restore_guard.is_erased(call_id) {
+            self.restore_guard.record_unreadable_erasure(call_id)?;
+        }
         let manifest = Manifest {
             call_id,
             ..Default::default()

@@ -18,6 +18,7 @@ use kiln_protocol::record::record::Kind;
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records, list_actions};
 use crate::index::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
 use crate::masking::mask_labels;
+use crate::restore_guard::read_lost_calls;
 use crate::search::{build_id_bound, list_all_ids};
 use crate::{ActionQuery, Admin, CallListing, Error};
 
@@ -47,6 +48,8 @@ impl Admin {
         // Live calls are listed first, so a call that is archived in between is in the index.
         let live = self.list_live_calls()?;
         let index_generation = self.index.cover_calls(list_search_ids(first_id))?;
+        self.index
+            .cover_announced_calls(list_search_ids(first_id).start.unix_ms())?;
         Ok(CallSnapshot {
             live,
             index_generation,
@@ -67,9 +70,13 @@ impl Admin {
                 return Ok(Some(LaterFinding::Forbidden(log.call_id, obstacle)));
             }
         }
-        if action.needs_external_deduplication() {
-            let later_ids = action.call_id..list_all_ids().end;
-            damaged_objects.extend(self.index.list_problems(later_ids)?.into_values());
+        for (call_id, problem) in self.index.list_problems(list_search_ids(action.call_id))? {
+            // A call that could never be indexed may be anyone's.
+            let is_unknown = self.index.get_erasure_states(&[call_id])? == [None]
+                && !self.restore_guard.is_erased(call_id);
+            if is_unknown || (action.needs_external_deduplication() && call_id >= action.call_id) {
+                damaged_objects.push(problem);
+            }
         }
         let groups = &snapshot.live.unavailable_groups;
         let cause = if let Some(log) = logs.iter().find(|log| !log.is_closed) {
@@ -102,7 +109,9 @@ impl Admin {
             let mut requests = list_actions(log.call_id, &records.unwrap_or_default()).into_iter();
             let request =
                 requests.rfind(|other| other.release.business_key == action.release.business_key);
-            if !request.as_ref().is_some_and(is_approved) {
+            let is_dismissed = (action.related_events.iter())
+                .any(|event| event.call_id == log.call_id && event.event == "dismissal");
+            if is_dismissed || !request.as_ref().is_some_and(is_approved) {
                 call_ids.insert(log.call_id);
             }
         }
@@ -215,13 +224,17 @@ impl Admin {
     }
 
     /// Returns at least the calls up to `last_id` that forbid a parked action, or need a review
-    /// before it is executed. Erasing one would allow that action again.
+    /// before it is executed. Erasing one would allow that action again. The actions that damage hides
+    /// get a safeguard instead.
     pub(crate) fn list_forbidding_calls(&self, last_id: CallId) -> Result<BTreeSet<CallId>, Error> {
         let end_id = build_id_bound(last_id.unix_ms() + MAX_START_LEAD_MS + 1);
         let mut query = ActionQuery::default();
         let mut call_ids = BTreeSet::new();
         loop {
             let mut list = self.list_parked_actions(&query)?;
+            for &call_id in list.unreadable_call_ids.range(..end_id) {
+                self.restore_guard.record_unchecked_call(call_id)?;
+            }
             list.actions.retain(|action| action.call_id < end_id);
             call_ids.extend(self.list_calls_that_forbid(list.actions)?);
             match list.next_after.filter(|&id| id < end_id) {
@@ -294,6 +307,13 @@ impl Admin {
                 Err(kiln_log::ReadError::Unavailable(group))
                     if snapshot.live.unavailable_groups.contains(&group) =>
                 {
+                    continue;
+                }
+                Ok(None)
+                    if self.index.get_erasure_states(&[call_id])? == [Some(false)]
+                        && !read_lost_calls(self.reader.archive())?.contains(&call_id) =>
+                {
+                    damaged_objects.push(format!("the manifest of call {call_id} is missing"));
                     continue;
                 }
                 result => Error::collect_damage(result.map_err(Error::from), damaged_objects)?,

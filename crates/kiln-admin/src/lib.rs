@@ -11,6 +11,7 @@ pub mod console;
 pub mod detail;
 mod erasure;
 mod error;
+mod executions;
 mod index;
 mod later_calls;
 mod lost_release;

@@ -1,12 +1,14 @@
 //! The list of parked actions.
 
+use std::collections::BTreeSet;
+
 use kiln_protocol::CallId;
 use serde::Serialize;
 
 use crate::detail::{ActionDetail, ActionState, decode_records};
 use crate::index::Term;
 use crate::later_calls::LaterFinding;
-use crate::search::validate_limit;
+use crate::search::{list_all_ids, validate_limit};
 use crate::{Admin, CallListing, CallQuery, Error};
 
 const CALLS_PER_READ: usize = 64;
@@ -53,6 +55,9 @@ pub struct ActionList {
     pub unavailable_log_groups: Vec<u16>,
     /// A description of each damaged object that may hide an action.
     pub damaged_objects: Vec<String>,
+    /// The calls whose actions those objects may hide.
+    #[serde(skip)]
+    pub(crate) unreadable_call_ids: BTreeSet<CallId>,
 }
 
 impl Admin {
@@ -93,9 +98,12 @@ impl Admin {
             .chunks(CALLS_PER_READ)
             .flat_map(|calls| self.reader.archive().map_concurrently(calls, read_actions));
         let (mut actions, mut resolved_ids, mut next_after) = (Vec::new(), Vec::new(), None);
+        let mut unreadable_call_ids =
+            BTreeSet::from_iter(self.index.list_problems(list_all_ids())?.into_keys());
         for (call, result) in list.calls.iter().zip(results) {
             let Some(call_actions) = Error::collect_damage(result, &mut list.damaged_objects)?
             else {
+                unreadable_call_ids.insert(call.id);
                 continue;
             };
             if call.close_reason.is_some()
@@ -131,6 +139,7 @@ impl Admin {
             next_after,
             unavailable_log_groups: list.unavailable_log_groups,
             damaged_objects: list.damaged_objects,
+            unreadable_call_ids,
         })
     }
 
@@ -170,6 +179,7 @@ fn matches_search(call: &CallListing, text: &str) -> bool {
         || call
             .labels
             .values()
+            .chain(&call.replaced_label_values)
             .any(|value| normalize_text(value) == text)
         || (digits.len() >= MIN_CALLER_DIGITS && normalize_text(&call.caller).ends_with(digits))
 }

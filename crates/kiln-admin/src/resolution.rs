@@ -130,7 +130,19 @@ impl Admin {
         };
         let result = match (action.state, resolution.decision) {
             (ActionState::Parked, Decision::Execute) => {
-                self.execute_action(&action, resolution, snapshot, tools)
+                (self.check_execution(&action, resolution, snapshot)).and_then(|()| {
+                    self.run_marked_execution(&action.id, || {
+                        self.execute_action(&action, resolution, tools)
+                    })
+                })
+            }
+            (ActionState::Parked, Decision::Dismiss)
+                if action.is_sent && self.is_executing(&action.id)? =>
+            {
+                Err(build_conflict(
+                    &action,
+                    "an execution is in progress, or was interrupted in the last 5 minutes; check the external system after it",
+                ))
             }
             (ActionState::Parked, Decision::Dismiss)
                 if action.is_sent && !resolution.is_verified_unapplied =>
@@ -291,10 +303,8 @@ impl Admin {
         &self,
         action: &ActionDetail,
         resolution: &Resolution,
-        snapshot: Option<&CallSnapshot>,
         tools: &dyn ToolRunner,
     ) -> Result<(), Error> {
-        self.check_execution(action, resolution, snapshot)?;
         let agent = self.read_agent(action)?;
         // A stored release makes the action count as sent.
         let send_request = tools.connect(&agent)?;
@@ -386,7 +396,7 @@ impl Admin {
             && !resolution.is_verified_unapplied
         {
             "later calls may have refused or paid it, and were lost when the archive was restored, \
-             or erased while its log group was unreachable; check with \
+             or erased while they or it were unreadable, as when its log group was unreachable; check with \
              the caller and the external system, then state that the action is verified as unapplied".to_owned()
         } else if (action.is_sent || action.needs_external_deduplication())
             && age >= SignedDuration::from_hours(lifetime_hours.into())

@@ -29,6 +29,10 @@ const RESOLUTION: &str = "resolution-";
 const ROLLBACK: &str = "rollback-";
 /// Precedes the group, the erased call's start and the erasure's time.
 const UNCHECKED_ERASURE: &str = "unchecked-";
+/// Precedes a call whose actions were unreadable during an erasure of other calls.
+const UNCHECKED_CALL: &str = "unchecked-call-";
+/// Precedes the time before which any call may have been followed by an unreadable, erased one.
+const UNCHECKED_BEFORE: &str = "unchecked-before-";
 /// The collection and the name of a document that is rewritten after each restore.
 const RESTORE_STAMP: &str = "restore";
 /// Precedes a log group, its slot and the time at which that was removed without calls.
@@ -66,6 +70,16 @@ impl Safeguards {
                 .then_some(erased_ms.parse().ok()?)
         });
         times.max()
+    }
+
+    /// Returns whether damage kept an erasure from checking that it did not concern the actions of `call_id`.
+    pub(crate) fn has_erasure_during_damage(&self, call_id: CallId) -> bool {
+        let names = self.names.range(UNCHECKED_BEFORE.to_owned()..);
+        self.names.contains(&format!("{UNCHECKED_CALL}{call_id}"))
+            || (names.map_while(|name| name.strip_prefix(UNCHECKED_BEFORE))).any(|text| {
+                text.parse()
+                    .is_ok_and(|unix_ms: u64| call_id.unix_ms() <= unix_ms)
+            })
     }
 
     pub(crate) fn list_erased_calls(&self) -> Vec<CallId> {
@@ -127,6 +141,17 @@ impl RestoreGuard {
                 Vec::new(),
             )
         })
+    }
+
+    /// Records that calls are erased which may forbid the unreadable actions of `call_id`.
+    pub(crate) fn record_unchecked_call(&self, call_id: CallId) -> Result<(), Error> {
+        self.record_decision(&format!("{UNCHECKED_CALL}{call_id}"), Vec::new())
+    }
+
+    /// Records the erasure of the unreadable call `call_id`, which may forbid any earlier action.
+    pub(crate) fn record_unreadable_erasure(&self, call_id: CallId) -> Result<(), Error> {
+        let unix_ms = kiln_net::read_unix_ms().min(call_id.unix_ms() + MAX_START_LEAD_MS);
+        self.record_decision(&format!("{UNCHECKED_BEFORE}{unix_ms}"), Vec::new())
     }
 
     /// Records an entry that the sequence of the action `action_id` has stored at `index`.

@@ -95,6 +95,9 @@ pub struct CallListing {
     pub caller: String,
     /// The labels of the call's plans.
     pub labels: BTreeMap<String, String>,
+    /// The values that later plans replaced.
+    #[serde(skip)]
+    pub(crate) replaced_label_values: Vec<String>,
     /// Number of caller turns.
     pub turn_count: u32,
     /// An action waits for an operator.
@@ -120,6 +123,9 @@ impl CallListing {
                 .map(|_| format_enum_name(summary.close_reason().as_str_name())),
             caller: summary.caller_number,
             labels: summary.labels,
+            replaced_label_values: Vec::from_iter(
+                summary.replaced_labels.into_iter().map(|label| label.value),
+            ),
             turn_count: summary.turn_count,
             has_parked_action: summary.has_parked_action,
         }

@@ -37,7 +37,13 @@ pub(crate) fn build_list_path(stream: &str, index: u64) -> Path {
 impl Archive {
     /// Returns the names of the change streams.
     pub fn list_streams(&self) -> Result<Vec<String>, Error> {
-        Ok(self.list_names(&STREAMS.into())?.collect())
+        let prefixes = self.list_children(&STREAMS.into())?.common_prefixes;
+        Ok(Vec::from_iter(
+            prefixes
+                .iter()
+                .filter_map(Path::filename)
+                .map(str::to_owned),
+        ))
     }
 
     /// Returns the names of the streams that announce new manifests.
@@ -68,6 +74,12 @@ impl Archive {
             return self.find_stream_length(stream, 0);
         }
         Ok(length)
+    }
+
+    /// Returns whether a list is known to have been stored before `unix_ms`.
+    pub fn is_list_older(&self, stream: &str, index: u64, unix_ms: u64) -> bool {
+        (self.get_modified_unix_ms(&build_list_path(stream, index)))
+            .is_ok_and(|modified_ms| modified_ms < unix_ms)
     }
 
     /// Reads one change list.

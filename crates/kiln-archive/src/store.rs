@@ -224,8 +224,15 @@ impl Archive {
             .max(0) as u64)
     }
 
+    /// Omits hidden files, which only other programs create, such as file managers, `rsync` and NFS.
     pub(crate) fn list_children(&self, prefix: &Path) -> Result<ListResult, Error> {
-        self.run_operation(self.store.list_with_delimiter(Some(prefix)))
+        let is_visible = |path: &Path| path.filename().is_some_and(|name| !name.starts_with('.'));
+        let mut listing = self.run_operation(self.store.list_with_delimiter(Some(prefix)))?;
+        listing.common_prefixes.retain(is_visible);
+        listing
+            .objects
+            .retain(|object| is_visible(&object.location));
+        Ok(listing)
     }
 
     pub(crate) fn delete_object(&self, path: &Path) -> Result<(), Error> {

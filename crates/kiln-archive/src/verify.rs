@@ -101,10 +101,7 @@ impl Archive {
                 let listed_ids = list.into_iter().flat_map(|list| list.call_ids);
                 call_ids.extend(listed_ids.filter(|id| id.unix_ms() >= since_unix_ms));
             }
-            let is_old = |&index: &u64| {
-                let modified_ms = self.get_modified_unix_ms(&build_list_path(stream, index));
-                modified_ms.is_ok_and(|unix_ms| unix_ms < since_unix_ms)
-            };
+            let is_old = |&index: &u64| self.is_list_older(stream, index, since_unix_ms);
             if batch.last().is_none_or(is_old) {
                 return Ok(call_ids);
             }

@@ -173,7 +173,7 @@ impl SearchIndex {
         })
     }
 
-    fn index_new_calls(&self, call_ids: &[CallId]) -> Result<(), Error> {
+    pub(super) fn index_new_calls(&self, call_ids: &[CallId]) -> Result<(), Error> {
         let states = self.get_erasure_states(call_ids)?;
         let calls = call_ids.iter().zip(states);
         self.index_calls(&Vec::from_iter(

@@ -57,7 +57,12 @@ impl SearchIndex {
     pub fn open(directory: &Path, archive: Archive) -> Result<Self, Error> {
         create_private_directory(directory)?;
         for name in PREVIOUS_FILE_NAMES {
-            match std::fs::remove_file(directory.join(name)) {
+            let path = directory.join(name);
+            // The older release's console runs until the upgrade restarts it.
+            if kiln_cluster::is_file_open(&path) {
+                continue;
+            }
+            match std::fs::remove_file(path) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
                 result => result?,
             }
@@ -177,12 +182,16 @@ impl SearchIndex {
 
     /// Returns a named cursor, which starts at 0.
     pub fn get_cursor(&self, name: &str) -> Result<i64, Error> {
+        Ok(self.find_cursor(name)?.unwrap_or(0))
+    }
+
+    fn find_cursor(&self, name: &str) -> Result<Option<i64>, Error> {
         let value = self.connection.lock().query_row(
             "SELECT value FROM cursors WHERE name = ?",
             [name],
             |row| row.get(0),
         );
-        Ok(value.optional()?.unwrap_or(0))
+        Ok(value.optional()?)
     }
 
     pub fn set_cursor(&self, name: &str, value: i64) -> Result<(), Error> {

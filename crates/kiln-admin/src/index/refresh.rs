@@ -15,6 +15,9 @@ use crate::restore_guard::{read_lost_calls, read_restore_stamp};
 const IS_FOLLOWING: &str = "is_following";
 /// Rises whenever the index forgets its coverage.
 pub(super) const GENERATION: &str = "generation";
+/// Precedes a stream's name. From the list with this index on, its calls are indexed or pending.
+const FIRST_READ_LIST: &str = "first_read_list:";
+const LISTS_PER_READ: u64 = 256;
 const RESTORE_STAMP: &str = "restore_stamp";
 /// With more unread lists, listing only what a search needs is faster.
 const MAX_UNREAD_LISTS: u64 = 5000;
@@ -57,6 +60,39 @@ impl SearchIndex {
             .query_map([], read_id)?
             .collect::<Result<_, _>>()?;
         self.index_calls(&call_ids)
+    }
+
+    /// Indexes the calls that were announced from `since_unix_ms` on. Unlike a listing of the
+    /// manifests, this finds those that are missing.
+    pub fn cover_announced_calls(&self, since_unix_ms: u64) -> Result<(), Error> {
+        let generation = self.get_generation()?;
+        for stream in self.archive.list_call_streams()? {
+            let name = format!("{FIRST_READ_LIST}{stream}");
+            let length = self.get_stream_cursor(&stream)?.length;
+            let mut end = self
+                .find_cursor(&name)?
+                .map_or(length, |index| index as u64);
+            while end > 0 && !self.archive.is_list_older(&stream, end - 1, since_unix_ms) {
+                let start = end.saturating_sub(LISTS_PER_READ);
+                let read_list = |&index: &u64| Ok(self.archive.read_change_list(&stream, index)?);
+                let mut call_ids = Vec::new();
+                for list in self
+                    .archive
+                    .map_concurrently(&Vec::from_iter(start..end), read_list)
+                {
+                    let list = Error::collect_damage(list, &mut Vec::new())?;
+                    call_ids.extend(list.into_iter().flat_map(|list| list.call_ids));
+                }
+                self.index_new_calls(&call_ids)?;
+                end = start;
+            }
+            self.connection.lock().execute(
+                "REPLACE INTO cursors
+                 SELECT ?, ? WHERE ? = coalesce((SELECT value FROM cursors WHERE name = ?), 0)",
+                params![name, end as i64, generation, GENERATION],
+            )?;
+        }
+        Ok(())
     }
 
     /// Forgets every call.
@@ -139,6 +175,8 @@ impl SearchIndex {
             self.run_transaction(|connection| {
                 let values = params![stream, end.length as i64, end.nonce as i64];
                 connection.execute("REPLACE INTO streams VALUES (?, ?, ?)", values)?;
+                let values = params![format!("{FIRST_READ_LIST}{stream}"), end.length as i64];
+                connection.execute("INSERT OR IGNORE INTO cursors VALUES (?, ?)", values)?;
                 apply_changes(connection, &changes)
             })
         });
@@ -218,6 +256,10 @@ fn apply_changes(connection: &Connection, changes: &Changes) -> rusqlite::Result
         Changes::UnknownAdditions => {}
     }
     connection.execute("DELETE FROM covered_partitions", [])?;
+    connection.execute(
+        "DELETE FROM cursors WHERE instr(name, ?) = 1",
+        [FIRST_READ_LIST],
+    )?;
     let sql = "INSERT INTO cursors VALUES (?, 1) ON CONFLICT DO UPDATE SET value = value + 1";
     connection.execute(sql, [GENERATION]).map(drop)
 }

@@ -276,3 +276,18 @@ fn national_number_finds_every_country_but_erases_nothing() {
     assert_eq!(search_caller("+44 (0)7700 900123"), [calls[0].id]);
     assert_eq!(admin.erase_caller("07700 900123").unwrap().erased_calls, []);
 }
+
+#[test]
+fn index_of_an_older_release_is_deleted_only_once_its_console_has_closed_it() {
+    let (fixture, _) = create_admin(&[]);
+    let path = fixture
+        .root
+        .path()
+        .join("index/search-index/calls-2.sqlite");
+    let file = fs::File::create(&path).unwrap();
+    fixture.open_admin("index", Settings::default());
+    assert!(path.exists());
+    drop(file);
+    fixture.open_admin("index", Settings::default());
+    assert!(!path.exists());
+}

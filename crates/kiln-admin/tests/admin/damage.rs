@@ -346,3 +346,29 @@ fn index_that_is_deleted_while_in_use_is_built_again() {
         [calls[0].id, calls[1].id]
     );
 }
+
+#[test]
+fn files_of_a_file_manager_affect_nothing() {
+    let calls = [make_call(1, 0, ActionStatus::Parked)];
+    let (fixture, admin) = create_admin(&calls);
+    admin
+        .add_operator("viewer", kiln_admin::Role::Viewer)
+        .unwrap();
+    let root = fixture.root.path().join("archive");
+    for path in list_files(&root) {
+        for directory in path
+            .ancestors()
+            .skip(1)
+            .filter(|path| path.starts_with(&root))
+        {
+            fs::write(directory.join(".DS_Store"), "foreign").unwrap();
+        }
+    }
+    fs::write(root.join("streams/Thumbs.db"), "foreign").unwrap();
+    assert_eq!(list_parked_calls(&admin), [calls[0].id].into());
+    assert_eq!(admin.list_operators().unwrap().len(), 1);
+    assert_eq!(
+        admin.verify_archive(None, true).unwrap().problems,
+        [].into()
+    );
+}

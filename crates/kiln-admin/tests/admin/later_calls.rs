@@ -156,7 +156,7 @@ fn execute_after_review(
 }
 
 /// Archives a call from the caller of claim 1 that ends before any offer.
-fn archive_redial(fixture: &Fixture, age_minutes: u64, turns: &[&str]) -> CallId {
+pub fn archive_redial(fixture: &Fixture, age_minutes: u64, turns: &[&str]) -> CallId {
     let mut call = (ConsentCall::new(1, age_minutes, 900).remove_dialogue()).say_turns(turns);
     call.finish_call(fixture, ActionStatus::Withdrawn);
     call.id
@@ -425,4 +425,74 @@ fn call_that_ended_before_the_lookup_of_its_spoken_policy_needs_a_review() {
         .say_turns(&[text]);
     redial.finish_call(&fixture, ActionStatus::Withdrawn);
     assert_not_executed(&admin, &id, &redial.id.to_string());
+}
+
+#[test]
+fn dismissed_offer_is_not_paid_through_its_other_approval() {
+    for dismisses_later in [true, false] {
+        let (fixture, admin) = create_admin(&[]);
+        let (_, earlier_id) = park_approval(&fixture, 1);
+        let mut later = ConsentCall::new(1, 30, 900).say_turns(&["yes"]);
+        let later_id = later.finish_call(&fixture, ActionStatus::Parked);
+        let id = if dismisses_later {
+            &later_id
+        } else {
+            &earlier_id
+        };
+        resolve_action(&admin, id, Decision::Dismiss, false).unwrap();
+        assert_eq!(execute_batch(&admin).succeeded, [""; 0]);
+        let state = if dismisses_later {
+            assert_not_executed(&admin, &earlier_id, &later.id.to_string());
+            execute_after_review(&admin, &earlier_id, &[later.id])
+        } else {
+            execute_after_review(&admin, &later_id, &[])
+        };
+        assert_eq!(state.unwrap(), ActionState::Succeeded);
+    }
+}
+
+#[test]
+fn action_cannot_be_dismissed_while_an_execution_is_in_flight() {
+    let (fixture, admin) = create_admin(&[]);
+    let (_, id) = park_approval(&fixture, 1);
+    let build_resolution = |decision| -> Resolution {
+        let json = serde_json::json!({ "decision": decision, "operator": "test", "is_verified_unapplied": true });
+        serde_json::from_value(json).unwrap()
+    };
+    let (other_host, action_id) = (fixture.open_admin("other", Settings::default()), id.clone());
+    let (sender, dismissals) = std::sync::mpsc::channel();
+    let tools = Toolbox::default().with_tool("pay", move |_| {
+        let dismiss = || {
+            other_host.resolve_action(
+                &action_id,
+                &build_resolution("dismiss"),
+                &Toolbox::default(),
+            )
+        };
+        let result = std::thread::scope(|scope| scope.spawn(dismiss).join().unwrap());
+        sender.send(result.map(|action| action.state)).unwrap();
+        std::future::ready(ToolOutcome::NeedsOperator)
+    });
+    admin
+        .resolve_action(&id, &build_resolution("execute"), &tools)
+        .unwrap();
+    let error = dismissals.try_recv().unwrap().unwrap_err();
+    assert!(error.to_string().contains("in progress"), "{error}");
+    admin
+        .resolve_action(&id, &build_resolution("dismiss"), &tools)
+        .unwrap();
+}
+
+#[test]
+fn action_is_found_by_a_label_that_its_call_replaced() {
+    let (fixture, admin) = create_admin(&[]);
+    let id = (ConsentCall::new(1, 60, 900).say_turns(&["yes"]))
+        .set_labels(&[("claim", "claim-2")])
+        .finish_call(&fixture, ActionStatus::Parked);
+    let query = kiln_admin::ActionQuery {
+        search: Some("claim-1".into()),
+        ..Default::default()
+    };
+    let actions = admin.list_parked_actions(&query).unwrap().actions;
+    assert!(actions.iter().map(|action| &action.id).eq([&id]));
 }

@@ -13,6 +13,7 @@ mod resolution;
 mod restore;
 mod sample_call;
 mod tool_routing;
+mod unreadable_calls;
 mod webhook;
 
 use std::fs;
