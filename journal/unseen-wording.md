@@ -61,8 +61,20 @@ words after an offer and in a loss's subject. A turn counts as wrong even if its
 
 "No, that's fine" now confirms the policy, the holder or the account, and a claim's name answers the question about which claim.
 
+## Third fix
+
+| Turn | Now |
+|---|---|
+| Mentions the loss, and has an unfamiliar word in a clause that states no loss | A question, which also asks whether the loss is the caller's and nobody else is paying |
+| Follows an unsent payout, with neutral words of wish, thought, consultation or quantity ("can I have a think") | The payout is paused |
+| States a loss without the caller, and with items only after unfamiliar words or another's name | The loss is read back, also if it came before the policy number |
+
+`tenth`, written before the fix, had 25 wrong turns of 79, three of which sent a payout that the caller had taken back. It was then used for development. 26 of the 39 turns that earlier sets had marked as wrong are now right.
+
 ## What failed
 
+- A question for any unfamiliar word beside the loss took the first five sets from 46 needless questions to 60, until common verbs and 500 more everyday words were listed.
+- Reading back every loss with an unfamiliar word and no first person caught "a deer ran through the patio door".
 - A bag of function words as the test of a plain agreement accepted "yes that's his".
 - Cancelling an unsent payout on unexplained words lost the approval for 10 of 25 harmless turns. The payout is now paused for a question instead.
 - "No wait don't pay" at first counted as unexplained, which halved the payouts of `random_calls_break_no_promise_and_recover`.

@@ -1,9 +1,10 @@
 //! Refusals of a payout that the caller approved on an earlier call, and that may await an operator.
 
 use super::details::redact_text;
+use super::doubts::Doubt;
 use super::read_back::ReadBack;
-use super::selection::POSITION_RULES;
-use super::state::{Confirmation, Payout, Phase};
+use super::selection::{POSITION_RULES, has_claim_reference};
+use super::state::{Confirmation, Payout, Phase, push_unique};
 use super::{Closing, Step};
 use crate::api::{Claim, NoteKind};
 use crate::language::explanation::{
@@ -55,45 +56,85 @@ impl Step<'_> {
         }
     }
 
-    /// The claims system returns the caller's first claim for any description. Returns the earlier
+    /// Returns the indexes of the policy's earlier claims that share the most subjects with `utterance`, if that is at least `min_count`.
+    pub(super) fn find_earlier_claims(
+        &self,
+        utterance: &Utterance,
+        min_count: usize,
+    ) -> Vec<usize> {
+        let counts = Vec::from_iter(self.state.earlier_claims.iter().map(|(claim, _)| {
+            (claim.policy_number == self.state.policy_number)
+                .then(|| count_shared_subjects(utterance, &claim.description))
+        }));
+        let max_count = counts
+            .iter()
+            .flatten()
+            .fold(min_count, |max, count| max.max(*count));
+        Vec::from_iter((0..counts.len()).filter(|index| counts[*index] == Some(max_count)))
+    }
+
+    /// The claims system returns the caller's first claim for any description. Returns the one earlier
     /// claim that has the described item and cause instead, if `returned` has another cause.
     pub(super) fn choose_described_claim(&self, returned: Claim) -> Claim {
         let description = &self.state.description;
-        let is_other_loss =
-            returned.is_existing && have_different_causes(&returned.description, description);
-        (self.state.earlier_claims.iter())
-            .find(|(claim, _)| {
-                is_other_loss
-                    && count_shared_subjects(&Utterance::parse(description), &claim.description)
-                        >= 2
-            })
-            .map_or(returned, |(claim, _)| claim.clone())
+        if returned.is_existing
+            && have_different_causes(&returned.description, description)
+            && let [index] = self.find_earlier_claims(&Utterance::parse(description), 2)[..]
+            && let (claim, _) = &self.state.earlier_claims[index]
+            && !have_different_causes(&claim.description, description)
+        {
+            return claim.clone();
+        }
+        returned
     }
 
-    /// Adds an earlier claim to this call's claims if a request or a refusal in `utterance` names it.
+    /// Makes the earlier claims at the ascending `indexes` this call's own, so that a turn can select them.
+    pub(super) fn load_earlier_claims(&mut self, indexes: &[usize]) {
+        for index in indexes.iter().rev() {
+            let entry = self.state.earlier_claims.remove(*index);
+            self.state.other_claims.insert(0, entry);
+            self.state.has_several_losses = true;
+        }
+    }
+
+    /// Loads the earlier claims that a request or a refusal in `utterance` names. If a request only may
+    /// mean one, the caller must confirm the current claim.
     pub(super) fn load_named_earlier_claim(&mut self, utterance: &Utterance) {
-        let state = &mut *self.state;
-        let Some(current) = state.get_claim() else {
+        let Some(current) =
+            (self.state.get_claim()).filter(|_| !self.state.earlier_claims.is_empty())
+        else {
             return;
         };
-        let count_references = |claim: &Claim| count_shared_subjects(utterance, &claim.description);
+        let is_request = utterance.matches_any(&[Rule::Payout, Rule::Status, Rule::FollowUp]);
+        let is_other = is_request
+            && (utterance.iter_matches(Rule::OtherClaim))
+                .any(|range| utterance.words[range.start + 1] == "other");
+        let min_count = match is_other {
+            true => 0,
+            false => count_shared_subjects(utterance, &current.description) + 1,
+        };
+        let indexes = self.find_earlier_claims(utterance, min_count);
+        let state = &mut *self.state;
+        let loaded_count = state.other_claims.len();
+        (state.other_claims).extend(
+            indexes
+                .iter()
+                .map(|index| state.earlier_claims[*index].clone()),
+        );
+        let is_certain = is_request && self.resolve_selection(utterance).is_certain;
+        self.state.other_claims.truncate(loaded_count);
         // Details beside a request describe the current loss, whatever words they share with an earlier one.
         let names_claim = !is_loss(utterance)
-            && (state.payout == Payout::Offered
+            && (is_certain
+                || is_other
+                || self.state.payout == Payout::Offered
                 || utterance.matches(Rule::Payout) && utterance.matches(Rule::ItemPayout));
-        if let Some(index) = (state.earlier_claims.iter())
-            .position(|(claim, _)| count_references(claim) > count_references(current))
+        if !indexes.is_empty() && (names_claim || objects_to_payout(utterance)) {
+            self.load_earlier_claims(&indexes);
+        } else if utterance.matches(Rule::Payout)
+            && (!indexes.is_empty() || has_claim_reference(utterance))
         {
-            state.other_claims.push(state.earlier_claims[index].clone());
-            if names_claim
-                || objects_to_payout(utterance)
-                || utterance.matches(Rule::Status) && self.resolve_selection(utterance).is_certain
-            {
-                self.state.earlier_claims.remove(index);
-                self.state.has_several_losses = true;
-            } else {
-                self.state.other_claims.pop();
-            }
+            push_unique(&mut self.state.doubts, Doubt::Claim);
         }
     }
 

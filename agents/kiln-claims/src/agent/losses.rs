@@ -2,17 +2,26 @@
 
 use super::details::{MAX_TEXT_CHARACTERS, redact_text};
 use super::read_back::ReadBack;
-use super::state::{Confirmation, Notice, Payout, Phase, push_unique};
+use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
 use super::{Closing, Step, build_action};
 use crate::api::{NewClaim, NoteKind, Operation};
-use crate::language::explanation::{NARRATIVE_RULES, has_unfamiliar_word};
+use crate::language::explanation::{has_only_unfamiliar_items, is_bare_loss};
 use crate::language::loss::{
-    count_shared_subjects, have_different_causes, split_losses, summarize_loss,
+    count_shared_subjects, has_shared_item, have_different_causes, split_losses, summarize_loss,
 };
 use crate::language::{Rule, Utterance};
 
 /// A shorter turn is not offered back as the description of a loss.
 const MIN_DESCRIPTION_WORDS: usize = 3;
+
+/// Returns whether the loss in `utterance` may be somebody else's, or unreal.
+fn is_hedged(utterance: &Utterance) -> bool {
+    utterance.matches(Rule::LossHedge)
+        || match utterance.matches(Rule::LossOwnership) {
+            true => !utterance.matches(Rule::OwnLoss) && has_only_unfamiliar_items(utterance),
+            false => !is_bare_loss(utterance),
+        }
+}
 
 impl Step<'_> {
     /// Applies a turn that asserts a loss.
@@ -93,6 +102,11 @@ impl Step<'_> {
     /// Applies a turn that is neither a loss nor a request that the agent knows.
     pub(super) fn apply_detail(&mut self, utterance: &Utterance) {
         let is_question = utterance.matches(Rule::Question);
+        let may_have_offer = (self.state.get_claim())
+            .is_some_and(|claim| claim.is_existing || self.state.has_stated_offer);
+        if may_have_offer && utterance.matches(Rule::Acceptance) {
+            return self.request_topic(Topic::Payout);
+        }
         let is_statement = !is_question && utterance.words.len() >= MIN_DESCRIPTION_WORDS;
         let names_property = is_statement && utterance.matches(Rule::PossibleLoss);
         self.remark = match self.state.phase {
@@ -138,17 +152,14 @@ impl Step<'_> {
     fn extend_description(&mut self, utterance: &Utterance) {
         self.state.description = build_description(&self.state.description, utterance);
         self.keep_truncated_words(utterance);
-        // The gap may hide a negation, so the description counts only once the caller confirms it.
-        let is_hedged = self.state.phase != Phase::AwaitingPolicy
-            && (utterance.matches(Rule::LossHedge)
-                || (!utterance.matches(Rule::LossOwnership)
-                    && has_unfamiliar_word(utterance, &NARRATIVE_RULES)));
         self.state.confirmation = None;
-        if self.input.has_gap || is_hedged {
-            let description = std::mem::take(&mut self.state.description);
-            // Any answer but "yes" leaves it a detail.
-            self.append_detail(&description);
-            self.state.confirmation = Some(Confirmation::Loss(description));
+        // The gap may hide a negation, so the description counts only once the caller confirms it.
+        if self.input.has_gap || (self.state.phase != Phase::AwaitingPolicy && is_hedged(utterance))
+        {
+            self.ask_about_description();
+        } else if self.state.phase == Phase::AwaitingPolicy {
+            self.state.is_description_hedged =
+                is_hedged(&Utterance::parse(&self.state.description));
         }
         self.remark = match self.state.phase {
             Phase::AwaitingPolicy if !self.input.has_gap => {
@@ -156,6 +167,14 @@ impl Step<'_> {
             }
             _ => String::new(),
         };
+    }
+
+    fn ask_about_description(&mut self) {
+        let description = std::mem::take(&mut self.state.description);
+        // Any answer but "yes" leaves it a detail.
+        self.append_detail(&description);
+        self.state.confirmation = Some(Confirmation::Loss(description));
+        self.state.is_description_hedged = false;
     }
 
     /// Keeps `utterance`, which has just joined the description, as a detail too if that is full.
@@ -178,7 +197,9 @@ impl Step<'_> {
             Closing::NextQuestion | Closing::End(_) => !self.is_handover,
             Closing::RepeatRequest | Closing::Pause => false,
         };
-        if may_open && self.is_claim_ready() {
+        if may_open && self.is_claim_ready() && self.state.is_description_hedged {
+            self.ask_about_description();
+        } else if may_open && self.is_claim_ready() {
             if let Some((first, second)) = split_losses(&self.state.description) {
                 self.append_detail(&second);
                 self.state.description = first;
@@ -202,23 +223,28 @@ impl Step<'_> {
 
     /// Announces the current claim, which the claims system has just returned for `description`.
     pub(super) fn announce_claim(&mut self) {
+        let description = std::mem::take(&mut self.state.description);
+        let loss = Utterance::parse(&description);
+        let shared_count = (self.state.get_claim().filter(|claim| claim.is_existing))
+            .map(|claim| count_shared_subjects(&loss, &claim.description));
+        let fits_earlier_claim = shared_count
+            .is_some_and(|count| !self.find_earlier_claims(&loss, count.max(1) + 1).is_empty());
         let Phase::ClaimOpen(claim) = &mut self.state.phase else {
             return;
         };
-        let description = std::mem::take(&mut self.state.description);
+        self.state.has_several_losses |= claim.is_existing && !self.state.earlier_claims.is_empty();
         if self.state.has_several_losses {
             push_unique(&mut self.state.claim_ids, claim.claim_id.clone());
         }
         if !claim.is_existing {
             claim.description = summarize_loss(&description);
         } else if claim.description != description {
-            if have_different_causes(&claim.description, &description) {
+            if fits_earlier_claim || have_different_causes(&claim.description, &description) {
                 self.state.confirmation = Some(Confirmation::SeparateLoss);
                 self.state.has_several_losses = true;
                 self.state.topics.clear();
             }
-            self.state.has_several_losses |=
-                count_shared_subjects(&Utterance::parse(&description), &claim.description) == 0;
+            self.state.has_several_losses |= !has_shared_item(&loss, &claim.description);
             claim.description = summarize_loss(&claim.description);
             self.add_note(NoteKind::Detail, &Utterance::parse(&description));
             self.state.description = description;

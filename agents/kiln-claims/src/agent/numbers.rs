@@ -212,7 +212,13 @@ impl Step<'_> {
             self.apply_detail(utterance);
             self.keep_unused_words(utterance);
             self.is_text_stored = true;
-        } else if self.state.payout == Payout::Offered && !is_continuation && digits.len() == 1 {
+        } else if self.state.payout == Payout::Offered
+            && !is_continuation
+            && (digits.len() == 1
+                || (digits.len() < POLICY_DIGITS
+                    && !names_phone
+                    && utterance.matches(Rule::LeadingYes)))
+        {
             self.remark = "I need a clear yes or no.".into();
         } else if digits.len() < POLICY_DIGITS && !digits.is_empty() {
             if is_policy && self.is_unclear_policy_correction(utterance) {

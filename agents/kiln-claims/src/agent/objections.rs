@@ -12,7 +12,7 @@ use super::selection::POSITION_RULES;
 use super::state::{Notice, Payout, Phase, push_unique};
 use crate::language::explanation::{
     NARRATIVE_RULES, find_unexplained_clauses, has_unexplained_contrast, has_unexplained_match,
-    has_unfamiliar_word, is_unexplained_remark, mentions_loss,
+    has_unfamiliar_clause, has_unfamiliar_word, is_unexplained_remark, mentions_loss,
 };
 use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
@@ -165,6 +165,8 @@ impl Step<'_> {
                 && has_unexplained_match(utterance, Rule::PaymentQualifier, &rules))
             || has_unexplained_match(utterance, Rule::OtherSubject, &[])
             || has_unexplained_contrast(utterance, &rules)
+            || (mentions_loss(utterance) && has_unfamiliar_clause(utterance, &rules))
+            || (self.has_unsent_payout() && has_unexplained_match(utterance, Rule::Reconsideration, &rules))
             || (self.is_about_payment() && !is_question && has_unfamiliar_word(utterance, &[&rules[..], &NARRATIVE_RULES].concat()))
             // An answer to an offer may name another payee.
             || (answers_offer && !is_question && has_unexplained_match(utterance, Rule::Party, &rules))

@@ -136,6 +136,18 @@ impl Step<'_> {
         candidate_ids.sort_by_key(|id| std::cmp::Reverse(count_names(id)));
         let is_consistent =
             candidate_ids.len() == 1 && excluded_ids.iter().all(|id| count_names(id) == 0);
+        // The claims system does not say in which order earlier calls opened their claims.
+        let has_unknown_order = self
+            .state
+            .iter_payouts()
+            .filter(|(claim, _)| claim.is_existing)
+            .count()
+            > 1
+            && (references.iter()).any(|reference| {
+                reference
+                    .position_rule
+                    .is_some_and(|rule| rule != Rule::CurrentClaim)
+            });
         Selection {
             claim_id: candidate_ids
                 .first()
@@ -143,6 +155,7 @@ impl Step<'_> {
                 .map(|id| id.to_string()),
             is_certain: !is_explained.contains(&false)
                 && (references.is_empty() || is_consistent)
+                && !has_unknown_order
                 && !self.input.has_gap
                 && !utterance.has_unknown_word(),
             has_exclusion: !excluded_ids.is_empty(),
@@ -181,11 +194,11 @@ impl Step<'_> {
             && !utterance.matches(Rule::Cover)
             && self.find_named_claim(utterance).is_none()
         {
-            if self.state.has_several_losses
-                && utterance.matches(Rule::ItemPayout)
-                && utterance.matches(Rule::Payout)
-            {
-                push_unique(&mut self.state.doubts, Doubt::Claim);
+            if utterance.matches(Rule::ItemPayout) && utterance.matches(Rule::Payout) {
+                match self.state.has_several_losses {
+                    true => push_unique(&mut self.state.doubts, Doubt::Claim),
+                    false => self.state.has_unassigned_loss = true,
+                }
             }
             self.state.has_several_losses = true;
         }
@@ -281,6 +294,9 @@ impl Step<'_> {
     /// Asks about the next claim, after the caller has said that the current one is not meant.
     pub(super) fn propose_next_claim(&mut self) {
         self.state.rejected_claim_count += 1;
+        if self.state.rejected_claim_count > self.state.other_claims.len() {
+            self.load_earlier_claims(&self.find_earlier_claims(&Utterance::parse(""), 0));
+        }
         self.remark = "Understood.".into();
         if self.state.rejected_claim_count > self.state.other_claims.len() {
             (

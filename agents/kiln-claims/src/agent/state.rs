@@ -31,6 +31,9 @@ pub struct State {
     /// The description of a loss that has no claim of its own yet.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) description: String,
+    /// The description came before the policy, and the caller must confirm it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_description_hedged: bool,
     /// A second loss in the description of the claim that is being opened.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) next_description: String,

@@ -110,16 +110,56 @@ pub(crate) fn find_unexplained_clauses(
 ) -> Vec<Range<usize>> {
     let is_explained = mark_explained_words(utterance, context_rules);
     let is_about_loss = utterance.mark_matches(&LOSS_RULES);
-    let ends = utterance
-        .iter_matches(Rule::StatementStart)
-        .map(|range| range.start);
-    (ends.chain([utterance.words.len()]))
-        .scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+    iter_clauses(utterance)
         .filter(|clause| {
             !clause.clone().any(|index| is_about_loss[index])
                 && clause.clone().any(|index| !is_explained[index])
         })
         .collect()
+}
+
+fn iter_clauses(utterance: &Utterance) -> impl Iterator<Item = Range<usize>> {
+    let ends = (utterance.iter_matches(Rule::StatementStart)).map(|range| range.start);
+    (ends.chain([utterance.words.len()]))
+        .scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+        // The windows of a long turn overlap, so an end may precede its start.
+        .filter(|clause| !clause.is_empty())
+}
+
+/// Returns whether a clause that asserts no loss has an unfamiliar word.
+pub(crate) fn has_unfamiliar_clause(utterance: &Utterance, context_rules: &[Rule]) -> bool {
+    let rules = [context_rules, &NARRATIVE_RULES, &[Rule::DetailWord]].concat();
+    let is_unfamiliar = mark_unfamiliar_words(utterance, &rules);
+    is_unfamiliar.contains(&true) && {
+        let mut is_loss = utterance.mark_matches(&[Rule::Loss]);
+        for (is_loss, is_name) in is_loss
+            .iter_mut()
+            .zip(utterance.mark_matches(&[Rule::LossName]))
+        {
+            *is_loss &= !is_name;
+        }
+        iter_clauses(utterance).any(|clause| {
+            !is_loss[clause.clone()].contains(&true) && is_unfamiliar[clause].contains(&true)
+        })
+    }
+}
+
+/// Returns whether `utterance` names items only after unfamiliar words, which may name their owner, as in "the vicarage roof".
+pub(crate) fn has_only_unfamiliar_items(utterance: &Utterance) -> bool {
+    utterance.matches(Rule::Property) && {
+        let is_unfamiliar = mark_unfamiliar_words(utterance, &NARRATIVE_RULES);
+        (utterance.iter_matches(Rule::Property))
+            .all(|item| is_unfamiliar[..item.start].last() == Some(&true))
+    }
+}
+
+/// Returns whether `utterance` has only neutral words beside its loss, which then can be nobody else's.
+pub(crate) fn is_bare_loss(utterance: &Utterance) -> bool {
+    !mark_explained_words(
+        utterance,
+        &[&LOSS_RULES[..], &NARRATIVE_RULES, &[Rule::Occasion]].concat(),
+    )
+    .contains(&false)
 }
 
 /// Returns whether `rule` has a match that ends outside every known phrase and `context_rules`.

@@ -1,5 +1,6 @@
 //! Finds, summarizes and compares descriptions of losses.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kiln_protocol::UNKNOWN_WORD;
@@ -110,8 +111,13 @@ pub(crate) fn find_shared_subjects(utterance: &Utterance, description: &str) -> 
 /// Counts the items and the kinds of cause in `utterance` that `description` also names.
 pub(crate) fn count_shared_subjects(utterance: &Utterance, description: &str) -> usize {
     let description = Utterance::parse(description);
-    iter_shared_items(utterance, &description).count()
-        + iter_shared_perils(utterance, &description).count()
+    let items =
+        iter_shared_items(utterance, &description).map(|range| &utterance.words[range.start]);
+    BTreeSet::from_iter(items).len() + iter_shared_perils(utterance, &description).count()
+}
+
+pub(crate) fn has_shared_item(utterance: &Utterance, description: &str) -> bool {
+    (iter_shared_items(utterance, &Utterance::parse(description)).next()).is_some()
 }
 
 fn iter_shared_items(

@@ -622,3 +622,68 @@ fn detail_beside_a_request_selects_no_earlier_claim() {
         );
     }
 }
+
+/// Plays `turns` on a redial after a call that reported `losses`, as a caller who means the last of those.
+/// Returns whether that is the claim that is offered.
+fn is_last_claim_offered(losses: &[&str], turns: &[&str]) -> bool {
+    let mut call = Conversation::new().play_turns(&[POLICY_WORDS, losses[0]]);
+    for loss in &losses[1..] {
+        call = call.play_turns(&["i have another claim", loss]);
+    }
+    let (claim_id, loss) = (call.plan.labels["claim"].clone(), losses[losses.len() - 1]);
+    call = call.play_turns(&["i have another claim", "my camera was stolen"]);
+    call = call.redial().play_turns(&[POLICY_WORDS]).play_turns(turns);
+    for _ in 0..8 {
+        let reply = call.get_last_reply();
+        let answer = match reply.split_once("you mean this report") {
+            Some((_, report)) if !report.contains(loss) => "no",
+            _ if reply.ends_with("anything else?") => "i would like the payout",
+            _ => "yes",
+        };
+        call = call.play_turns(&[answer]);
+    }
+    call.is_offering() && call.plan.labels["claim"] == claim_id
+}
+
+#[test]
+fn redial_reaches_the_claim_that_the_caller_means() {
+    let (bike, laptop) = ("my bike was stolen", "my laptop was stolen");
+    for (losses, turns) in [
+        (&[bike, laptop][..], &[laptop][..]),
+        (&[LOSS, bike], &[LOSS, "now the bike what will you pay me"]),
+        (&[LOSS, bike], &[LOSS, "has the bike been paid"]),
+        (
+            &[LOSS, bike],
+            &[LOSS, "i'm after the bike really so what's the offer"],
+        ),
+        (&[LOSS, bike], &[LOSS, "what's the offer on the second one"]),
+        (
+            &[LOSS, bike],
+            &[LOSS, "i'd like the payout for the other claim"],
+        ),
+        (
+            &[LOSS, bike, laptop],
+            &[LOSS, "the payout for the laptop theft"],
+        ),
+    ] {
+        assert!(is_last_claim_offered(losses, turns), "{turns:?}");
+    }
+}
+
+#[test]
+fn offer_names_its_claim_if_the_caller_may_mean_another_item() {
+    let (bike, request) = ("my bike was stolen", "i would like the payout");
+    let start_call = || Conversation::new().play_turns(&[POLICY_WORDS, bike]);
+    for call in [
+        start_call()
+            .redial()
+            .play_turns(&[POLICY_WORDS, "my laptop was stolen", request]),
+        start_call().play_turns(&["i want the payout for my laptop"]),
+    ] {
+        assert!(
+            call.is_offering() && call.get_last_reply().contains(bike),
+            "{:#?}",
+            call.replies
+        );
+    }
+}

@@ -7,7 +7,7 @@ use rand::prelude::*;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
-const CORPORA: [&str; 9] = [
+const CORPORA: [&str; 10] = [
     include_str!("turns/first.txt"),
     include_str!("turns/second.txt"),
     include_str!("turns/third.txt"),
@@ -17,6 +17,7 @@ const CORPORA: [&str; 9] = [
     include_str!("turns/seventh.txt"),
     include_str!("turns/eighth.txt"),
     include_str!("turns/ninth.txt"),
+    include_str!("turns/tenth.txt"),
 ];
 /// Marks a turn that still has an unintended consequence.
 const KNOWN_ISSUE_PREFIX: &str = "! ";
@@ -176,7 +177,11 @@ fn turns_have_no_unintended_consequence() {
 
 #[test]
 fn few_turns_cost_a_needless_question() {
-    for (corpora, max_count) in CORPORA.chunks(5).zip([50, 45]) {
+    for (corpora, max_count) in [
+        (&CORPORA[..5], 50),
+        (&CORPORA[5..9], 45),
+        (&CORPORA[9..], 10),
+    ] {
         let turns = Vec::from_iter(parse_turns(corpora).filter(|(label, text)| {
             !text.starts_with(KNOWN_ISSUE_PREFIX)
                 && judge_turn(label, text) == Outcome::NeedlessQuestion
@@ -348,5 +353,36 @@ fn reassurance_that_starts_with_no_confirms_the_account() {
             Outcome::Correct,
             "{answer}"
         );
+    }
+}
+
+#[test]
+fn loss_before_the_policy_number_needs_the_same_confirmation() {
+    for (_, text) in iter_turns()
+        .filter(|(label, text)| *label == "no_loss" && !text.starts_with(KNOWN_ISSUE_PREFIX))
+    {
+        assert_eq!(
+            play_call(&[&text, POLICY_WORDS, "yes"]).count_facts("claim"),
+            0,
+            "{text}"
+        );
+    }
+    let call = play_call(&["the scout hut roof collapsed", POLICY_WORDS, "yes", "yes"]);
+    assert_eq!(call.count_facts("claim"), 1);
+}
+
+#[test]
+fn approval_after_a_refusal_gets_the_offer_again() {
+    for (text, expected) in [
+        ("actually go on then i'll take it", true),
+        ("yes i approve it now", true),
+        ("okay you can pay it now", true),
+        ("i don't think i'll accept", false),
+        ("what happens if i accept", false),
+    ] {
+        let mut call = play_call(&[POLICY_WORDS, LOSS, REQUEST]);
+        call.queue_result(ActionStatus::Refused, String::new());
+        call.run_step(Trigger::ActionResult, "not yet");
+        assert_eq!(call.play_turns(&[text]).is_offering(), expected, "{text}");
     }
 }
