@@ -8,8 +8,9 @@ use serde::Serialize;
 use crate::detail::{ActionDetail, ActionState, decode_records};
 use crate::index::Term;
 use crate::later_calls::LaterFinding;
+use crate::masking::Mask;
 use crate::search::{list_all_ids, validate_limit};
-use crate::{Admin, CallListing, CallQuery, Error};
+use crate::{Admin, CallListing, CallQuery, Error, Role};
 
 const CALLS_PER_READ: usize = 64;
 /// Fewer digits would match the end of many callers' numbers.
@@ -156,6 +157,19 @@ impl Admin {
         for (call, result) in flagged.into_iter().zip(results) {
             call.has_parked_action = !result.is_ok_and(|actions| !actions.iter().any(is_open));
         }
+    }
+
+    /// Returns `action` as an operator with `role` may see it.
+    pub(crate) fn encode_action(
+        &self,
+        action: &ActionDetail,
+        role: Role,
+    ) -> Result<serde_json::Value, Error> {
+        if role == Role::Administrator {
+            return Ok(serde_json::json!(action));
+        }
+        let records = decode_records(&self.read_log(action.call_id)?.records)?;
+        Ok(Mask::new(&records).mask_value(action))
     }
 
     pub(crate) fn read_call_actions(&self, call_id: CallId) -> Result<Vec<ActionDetail>, Error> {

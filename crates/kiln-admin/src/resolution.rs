@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::detail::{ActionDetail, ActionState, decode_records};
 use crate::later_calls::{CallSnapshot, LaterFinding};
 use crate::tombstone::redact_result;
-use crate::{ActionQuery, Admin, Error, ToolRunner};
+use crate::{ActionQuery, Admin, Error, Role, ToolRunner};
 
 const MAX_TEXT_BYTES: usize = 2000;
 /// A batch's concurrency grows from 1 to this while its requests get definite answers.
@@ -186,6 +186,16 @@ impl Admin {
         batch: Batch,
         tools: &dyn ToolRunner,
     ) -> Result<BatchReport, Error> {
+        self.execute_batch_as(batch, tools, Role::Administrator)
+    }
+
+    /// Like [`Self::execute_batch`], with the report that an operator with `role` may see.
+    pub fn execute_batch_as(
+        &self,
+        batch: Batch,
+        tools: &dyn ToolRunner,
+        role: Role,
+    ) -> Result<BatchReport, Error> {
         let resolution = Resolution {
             decision: Decision::Execute,
             operator: batch.operator,
@@ -226,9 +236,11 @@ impl Admin {
             let (mut retries, mut answered_count) = (Vec::new(), 0);
             for ((action, attempt), result) in attempts.into_iter().zip(results) {
                 let id = action.id.clone();
-                match result.map(|action| (action.state, action.result.unwrap_or_default())) {
+                match result.map(|action| (action.state, action)) {
                     Ok((ActionState::Succeeded, _)) => report.succeeded.push(id),
-                    Ok((ActionState::Rejected, reason)) => {
+                    Ok((ActionState::Rejected, rejected)) => {
+                        let rejected = self.encode_action(&rejected, role).unwrap_or_default();
+                        let reason = rejected["result"].as_str().unwrap_or_default();
                         report.failures.push(format!("{id} was rejected: {reason}"))
                     }
                     Ok(_) if attempt < MAX_BATCH_ATTEMPTS => {

@@ -17,8 +17,7 @@ use serde_json::{Value, json};
 
 use super::Console;
 use super::auth::Session;
-use crate::detail::{ActionDetail, decode_records};
-use crate::masking::{Mask, mask_call};
+use crate::masking::mask_call;
 use crate::{AccessKind, ActionQuery, Batch, CallQuery, Error, Resolution, Role};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
@@ -193,19 +192,6 @@ fn read_recording(
     Ok(([(header::CONTENT_TYPE, "audio/wav")], recording).into_response())
 }
 
-/// Returns `action` as the operator may see it.
-fn encode_action(
-    console: &Console,
-    session: &Session,
-    action: &ActionDetail,
-) -> Result<Value, Error> {
-    if session.role == Role::Administrator {
-        return Ok(json!(action));
-    }
-    let records = decode_records(&console.admin.read_log(action.call_id)?.records)?;
-    Ok(Mask::new(&records).mask_value(action))
-}
-
 async fn list_actions(
     console: Shared,
     session: Extension<Session>,
@@ -227,7 +213,7 @@ async fn list_actions(
             &std::mem::take(&mut list.actions),
             |action| {
                 console.record_read(&session, action.call_id)?;
-                encode_action(console, &session, action)
+                console.admin.encode_action(action, session.role)
             },
         );
         let mut response = json!(list);
@@ -243,7 +229,7 @@ async fn execute_batch(console: Shared, session: Extension<Session>, body: Bytes
         batch.operator = session.build_audit_name(&batch.operator);
         console
             .admin
-            .execute_batch(batch, &*console.tools)
+            .execute_batch_as(batch, &*console.tools, session.role)
             .map(Json)
     })
     .await
@@ -262,7 +248,7 @@ async fn resolve_action(
             .admin
             .resolve_action(&id, &resolution, &*console.tools)?;
         console.record_read(&session, action.call_id)?;
-        encode_action(console, &session, &action).map(Json)
+        console.admin.encode_action(&action, session.role).map(Json)
     })
     .await
 }

@@ -67,3 +67,24 @@ fn search_masks_a_policy_label_that_the_caller_gave_as_a_card_number() {
         assert_eq!(policies, ["4821930775", expected], "{role:?}");
     }
 }
+
+#[test]
+fn batch_report_masks_a_rejection_for_an_approver() {
+    for (role, account) in [
+        (Role::Approver, "[masked]"),
+        (Role::Administrator, "71936258"),
+    ] {
+        let (fixture, admin) = create_admin(&[]);
+        let (_, id) = crate::later_calls::park_approval(&fixture, 1);
+        let build_body = |account| format!(r#"{{"error":"bank account {account} is closed"}}"#);
+        let tools = kiln_agent::Toolbox::default().with_tool("pay", move |_| {
+            std::future::ready(kiln_agent::ToolOutcome::Rejected(build_body("71936258")))
+        });
+        let batch = serde_json::from_str(r#"{"operator": "test", "limit": 1}"#).unwrap();
+        let report = admin.execute_batch_as(batch, &tools, role).unwrap();
+        assert_eq!(
+            report.failures,
+            [format!("{id} was rejected: {}", build_body(account))]
+        );
+    }
+}
