@@ -59,6 +59,12 @@ def start_python_agent(cluster, path, *options):
     )
 
 
+def parse_transcript(output):
+    """Returns the call ID and the agent's words. A stutter or a filler can split any sentence."""
+    texts = re.findall(r"^ *[\d.]+ s +(?:Agent|· call) +(.*)\n", output, re.MULTILINE)
+    return " ".join(texts).replace(" One moment please.", "")
+
+
 @contextmanager
 def start_call(cluster, dialled_number, *turns):
     """Yields a function that returns the transcript so far. A turn is text, or (text, delay_ms)."""
@@ -68,7 +74,19 @@ def start_call(cluster, dialled_number, *turns):
     path = cluster.directory / f"call-{dialled_number}.toml"
     path.write_text(script)
     with start_process([os.environ["KILN_BIN"], "call", path], path.with_suffix(".log")):
-        yield lambda: " ".join(path.with_suffix(".log").read_text().split())
+        yield lambda: parse_transcript(path.with_suffix(".log").read_text())
+
+
+def test_transcript_joins_a_sentence_that_a_stutter_split():
+    output = """\
+  0.00 s         · call 1f
+  1.20 s  Caller Again.
+  2.50 s  Agent  Version 1 turn
+  2.50 s         · voice-to-voice 510 ms
+  4.10 s  Agent  One moment please.
+ 13.80 s  Agent  3. Anything else?
+"""
+    assert parse_transcript(output) == "1f Version 1 turn 3. Anything else?"
 
 
 def test_python_and_rust_agents_serve_two_numbers_over_tls(tmp_path):
