@@ -11,6 +11,13 @@ That timeout alone lost whenever the refusing call was delayed for longer. So a 
 
 **Cost.** One message to each replica for every second retry of a refusal. A delayed payout is 10 s later. An approval that follows a refusal within one outage is now parked if the caller hangs up, where it used to depend on the timers.
 
-**Open.** Replicas retain the refusal only in memory. The release still wins if its replica was cut off from the refusing call or has restarted, and that call is also delayed for 10 s longer. Closing that needs a search of all live logs, during which one lost group would stop every delayed payout.
+**Second fix.** Replicas retain a refusal only in memory, so the release still won if its replica had restarted or was cut off from the refusing call.
+Before the probe and again before the release, the writer now asks two replicas of every group for their refusals of the key, and hands those to its replica.
+A restarted replica answers once all its open calls have a writer, which repeats its notice.
 
-**Tests.** `sequences` in `kiln-log`, and `release_after_an_outage_yields_to_the_refusal_of_a_redial` in `kiln-call`; `known_issue_refusal_that_is_stored_long_after_an_outage_stops_the_payout` shows the open case.
+That costs a round trip, and a group without a quorum delays every late payout. Sending the probe itself to all replicas was rejected on paper: it multiplies the archive's load just as it returns.
+
+**Open.** A controller cannot tell a lost group from a removed one, so it waits for ten minutes. Waiting for ever, or parking, would stop every late payout after a removal.
+
+**Tests.** `sequences` in `kiln-log`; `release_after_an_outage_yields_to_the_refusal_of_a_redial` and `release_after_an_outage_waits_for_the_log_group_of_a_redial` in `kiln-call`.
+`known_issue_refusal_in_a_log_group_that_is_lost_for_over_ten_minutes_stops_the_payout` shows the open case.

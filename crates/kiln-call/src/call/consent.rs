@@ -147,11 +147,20 @@ impl Call {
         {
             self.append_record(kind, context);
         }
-        let append = (self.consents.find_next_append(self.has_input_ended()))
-            .and_then(|append| self.defer_release(append, context.now));
+        let append = self.consents.find_next_append(self.has_input_ended());
+        let is_late =
+            (append.as_ref()).is_some_and(|append| self.is_late_release(append, context.now));
+        let append = append.and_then(|append| self.defer_release(append, context.now));
         self.consents
             .sequence_client
-            .drive_append(append, &mut self.wakeup, context);
+            .drive_append(append, is_late, &mut self.wakeup, context);
+    }
+
+    fn is_late_release(&self, append: &Append, now: Timestamp) -> bool {
+        append.entry.kind() == EntryKind::Release
+            && self.phase.is_line_closed()
+            && (self.consents.find_consent(append.entry.action_id))
+                .is_some_and(|consent| consent.is_release_late(now))
     }
 
     /// Returns what to store instead of `append`. The outage that has delayed a release may also hold back
@@ -164,7 +173,7 @@ impl Call {
         } else if consent.needs_approval() && self.may_object() {
             // The agent first judges the caller's newest words. Another call may refuse meanwhile.
             return consent.script.is_some().then(build_probe);
-        } else if !self.phase.is_line_closed() || !consent.is_release_late(now) {
+        } else if !self.is_late_release(&append, now) {
             return Some(append);
         }
         match consent

@@ -233,7 +233,11 @@ impl Consents {
                 self.speech.handle_stage_failure()
             }
             Kind::SequenceRead(read) => {
-                self.find_consent_mut(read.id)?.sequence_length = Some(read.length)
+                let consent = self.find_consent_mut(read.id)?;
+                consent.sequence_length = Some(read.length);
+                if consent.stage == Stage::StoringResult(EntryKind::Request) {
+                    self.finish_consent(read.id);
+                }
             }
             Kind::HoldCompleted(completed) => {
                 self.speech.reset_request_count();
@@ -245,7 +249,7 @@ impl Consents {
                 return Some(consent.action.clone());
             }
             Kind::ActionFinished(result) => return self.apply_result(result),
-            Kind::ResultStored(stored) => self.pending.retain(|consent| consent.id != stored.id),
+            Kind::ResultStored(stored) => self.finish_consent(stored.id),
             _ => {}
         }
         None
@@ -376,6 +380,7 @@ impl Consents {
             }
             ActionStatus::Parked => {
                 let (action, notification) = (consent.action.clone(), consent.notification.take());
+                consent.is_parked = consent.stage != Stage::Sent;
                 self.abandon_consent(index);
                 self.remove_withdrawn(|earlier| has_same_effect(earlier, &action));
                 return notification;
@@ -412,7 +417,18 @@ impl Consents {
             consent.stage = Stage::StoringResult(EntryKind::Retraction);
             consent.is_refusal_stored = false;
         } else {
-            self.pending.remove(index);
+            let id = consent.id;
+            self.finish_consent(id);
+        }
+    }
+
+    /// Removes consent `id`. A parked one first stores its request, which orders it after the old refusals.
+    fn finish_consent(&mut self, id: ActionId) {
+        match self.find_consent_mut(id) {
+            Some(consent) if consent.is_parked && consent.has_unstored_request() => {
+                consent.stage = Stage::StoringResult(EntryKind::Request)
+            }
+            _ => self.pending.retain(|consent| consent.id != id),
         }
     }
 

@@ -27,7 +27,7 @@ pub(crate) enum Stage {
     Releasing { is_durable: bool },
     /// The tool has the action.
     Sent,
-    /// The sequence has yet to store this result.
+    /// The sequence has yet to store this result, or the request of a parked action.
     StoringResult(EntryKind),
     /// Something interrupted the hold. Without a later decision, the call's end parks the action.
     Withdrawn,
@@ -65,6 +65,8 @@ pub(crate) struct PendingConsent {
     /// When a probe for a late release found the archive working.
     pub probed_at: Option<Timestamp>,
     pub is_reported_delayed: bool,
+    /// It was parked without being sent.
+    pub is_parked: bool,
 }
 
 impl PendingConsent {
@@ -89,6 +91,7 @@ impl PendingConsent {
             storing_since: None,
             probed_at: None,
             is_reported_delayed: false,
+            is_parked: false,
         }
     }
 
@@ -113,6 +116,10 @@ impl PendingConsent {
 
     pub fn has_sequence(&self) -> bool {
         self.script.is_some() || self.action.needs_sequence()
+    }
+
+    pub fn has_unstored_request(&self) -> bool {
+        self.script.is_some() && self.sequence_length.is_none()
     }
 
     /// Returns whether the caller approved, even if the evidence of that had a defect.
@@ -141,9 +148,7 @@ impl PendingConsent {
     pub fn find_unstored_entry(&self, has_input_ended: bool) -> Option<EntryKind> {
         match self.stage {
             _ if self.is_refused(has_input_ended) => Some(EntryKind::Refusal),
-            Stage::Deciding | Stage::Releasing { .. }
-                if self.script.is_some() && self.sequence_length.is_none() =>
-            {
+            Stage::Deciding | Stage::Releasing { .. } if self.has_unstored_request() => {
                 Some(EntryKind::Request)
             }
             Stage::Releasing { is_durable: true } => Some(EntryKind::Release),
@@ -230,7 +235,7 @@ impl PendingConsent {
                 let is_timely = !self.was_approved && !self.evidence.has_played_terms()
                     || !has_pending_sound && self.evidence.get_turns().is_empty();
                 let elapsed = self.max_request_age.map(|(time, age)| age + (now - time));
-                let length = if is_timely
+                let length = if is_timely && !self.is_parked
                     || sequence::are_refusals_older(&entries[..index], &append.entry, elapsed)
                 {
                     index as u32 + 1

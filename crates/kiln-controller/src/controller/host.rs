@@ -166,9 +166,16 @@ impl Controller {
                 };
                 self.scheduler.send_audio(index, audio, now);
             }
-            Output::AppendToSequence { append, attempt } => {
-                self.writer
-                    .append_to_sequence(self.calls[index].handle, *append, attempt)
+            Output::AppendToSequence {
+                append,
+                attempt,
+                is_late,
+            } => {
+                let handle = self.calls[index].handle;
+                match is_late {
+                    true => self.writer.append_after_refusals(handle, *append, attempt),
+                    false => self.writer.append_to_sequence(handle, *append, attempt),
+                }
             }
             Output::Pause => self.send_control(index, Control::Pause(Pause {})),
             Output::Promote(id) => self.scheduler.promote_request(index, id.0.into(), now),

@@ -19,6 +19,8 @@ pub(super) struct UnstoredRefusals {
     by_key: BTreeMap<String, Vec<Append>>,
     /// The keys of `by_key`, oldest first.
     keys: VecDeque<String>,
+    /// A call from before the restart has no writer to repeat its notice.
+    pub may_be_incomplete: bool,
 }
 
 impl UnstoredRefusals {
@@ -59,6 +61,8 @@ impl Replica {
     ) {
         if request.is_notice() {
             return self.unstored_refusals.insert_refusal(request.append);
+        } else if request.query_id.is_some() {
+            return self.answer_refusal_query(connection, request);
         }
         let request = Box::new(request);
         let (append, job) = match self.unstored_refusals.find_preceding(&request.append) {
@@ -72,6 +76,19 @@ impl Replica {
             ),
         };
         (self.archiver).try_submit_lookup(Request::AppendToSequence(Box::new(append)), job);
+    }
+
+    fn answer_refusal_query(&mut self, connection: ConnectionId, request: SequenceRequest) {
+        if self.unstored_refusals.may_be_incomplete {
+            return;
+        }
+        let refusals = (self.unstored_refusals.by_key).get(&request.append.business_key);
+        let entries = (refusals.into_iter().flatten())
+            .map(|refusal| refusal.entry.clone())
+            .collect();
+        let reply = SequenceReply { request, entries };
+        self.outbox
+            .send_control(connection, Body::SequenceReply(reply))
     }
 
     pub(super) fn finish_sequence_request(

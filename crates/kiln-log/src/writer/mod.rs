@@ -25,11 +25,12 @@ use slab::Slab;
 use self::group::{Group, Link, Outbox};
 use self::read::PendingRead;
 use self::replication::Stall;
+use self::sequence::{RefusalQuery, Sequences};
 use self::tail::Tail;
 use self::takeover::Takeover;
 use crate::incarnation::{Origin, hash_token};
 use crate::run::TermStart;
-use crate::wire::{Body, Message, SequenceReply, decode_message};
+use crate::wire::{Body, Message, decode_message};
 use crate::{LogLength, ProtocolError, ReplicaId};
 
 /// The period of retransmissions, keepalives and takeover timeouts.
@@ -67,6 +68,7 @@ struct Call {
     /// Present until the takeover is reported.
     takeover: Option<Box<Takeover>>,
     read: Option<Box<PendingRead>>,
+    refusal_query: Option<Box<RefusalQuery>>,
     adopted_frame_count: u32,
     /// The last frames of the adopted log, until they are read or the call appends.
     adopted_frames: Bytes,
@@ -102,7 +104,7 @@ pub struct Writer {
     outbox: Outbox,
     events: VecDeque<(CallKey, QueuedEvent)>,
     orphans: VecDeque<CallId>,
-    sequence_replies: VecDeque<SequenceReply>,
+    sequences: Sequences,
     /// Calls to send at `flush_deadline`.
     urgent_calls: Vec<CallKey>,
     /// When to send each incomplete run. An entry is stale unless `linger_deadlines` agrees.
@@ -137,7 +139,7 @@ impl Writer {
             replicas: FxHashMap::default(),
             events: VecDeque::new(),
             orphans: VecDeque::new(),
-            sequence_replies: VecDeque::new(),
+            sequences: Sequences::default(),
             urgent_calls: Vec::new(),
             lingering_calls: VecDeque::new(),
             linger_deadlines: Vec::new(),
@@ -226,7 +228,7 @@ impl Writer {
                     self.recount_votes(group_index, now);
                 }
             }
-            Body::SequenceReply(reply) => self.sequence_replies.push_back(reply),
+            Body::SequenceReply(reply) => self.handle_sequence_reply(group_index, slot, reply),
             Body::Orphans(orphans) => self.orphans.extend(orphans.call_ids),
             _ => return Err(ProtocolError::Unexpected),
         }
@@ -238,6 +240,7 @@ impl Writer {
         self.now = now;
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
+            self.measure_group_outages(now);
             for link in self
                 .groups
                 .iter_mut()
@@ -567,6 +570,7 @@ impl Writer {
             tail: None,
             takeover: None,
             read: None,
+            refusal_query: None,
             adopted_frame_count: 0,
             adopted_frames: Bytes::new(),
             stall: Stall::default(),

@@ -3,6 +3,7 @@
 use kiln_protocol::dialogue::ActionStatus::{
     Delayed, Duplicate, Parked, Refused, Rejected, Succeeded, Withdrawn,
 };
+use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::sequence::EntryKind;
 use kiln_protocol::worker::{ToolStatus, response};
 
@@ -450,8 +451,9 @@ fn release_that_is_stored_as_its_action_is_parked_does_not_block_the_key() {
 }
 
 /// Approves, and refuses on a redial, in an outage that lasts `delay_ms` longer for the redial.
+/// For the first `wait_ms` of that, the log's writer waits for the redial's log group.
 /// Returns the first call's statuses and the redial's number of notifications.
-fn refuse_in_outage(delay_ms: u64) -> (Vec<ActionStatus>, usize) {
+fn refuse_in_outage(delay_ms: u64, wait_ms: u64) -> (Vec<ActionStatus>, usize) {
     let mut first = start_in_hold();
     first.host.archive.is_unavailable = true;
     first.wait_for_words("Anything else?");
@@ -463,7 +465,10 @@ fn refuse_in_outage(delay_ms: u64) -> (Vec<ActionStatus>, usize) {
     redial.wait_for_words("Anything else?");
 
     first.host.archive.is_unavailable = false;
-    first.hang_up(delay_ms);
+    first.host.has_unreachable_group = true;
+    first.hang_up(wait_ms);
+    first.host.has_unreachable_group = false;
+    first.hang_up(delay_ms - wait_ms);
     redial.host.archive.is_unavailable = false;
     redial.close_call(CloseReason::CallerHungUp);
     (
@@ -475,21 +480,31 @@ fn refuse_in_outage(delay_ms: u64) -> (Vec<ActionStatus>, usize) {
 #[test]
 fn release_after_an_outage_yields_to_the_refusal_of_a_redial() {
     for delay_ms in [0, 4_500, 9_000] {
-        assert_eq!(refuse_in_outage(delay_ms), (vec![Delayed, Refused], 0));
+        assert_eq!(refuse_in_outage(delay_ms, 0), (vec![Delayed, Refused], 0));
     }
-    let (statuses, notification_count) = refuse_in_outage(20_000);
+    let (statuses, notification_count) = refuse_in_outage(20_000, 0);
     assert_eq!(
         notification_count,
         usize::from(statuses.contains(&Succeeded))
     );
 }
 
-/// No log replica retains the refusal here, as when the releasing one is cut off from the redial.
+#[test]
+fn release_after_an_outage_waits_for_the_log_group_of_a_redial() {
+    for delay_ms in [20_000, 590_000] {
+        assert_eq!(
+            refuse_in_outage(delay_ms, delay_ms),
+            (vec![Delayed, Refused], 0)
+        );
+    }
+}
+
+/// The log's writer takes a group for removed after ten minutes.
 #[test]
 #[should_panic(expected = "paid after a refusal")]
-fn known_issue_refusal_that_is_stored_long_after_an_outage_stops_the_payout() {
+fn known_issue_refusal_in_a_log_group_that_is_lost_for_over_ten_minutes_stops_the_payout() {
     assert!(
-        !refuse_in_outage(20_000).0.contains(&Succeeded),
+        !refuse_in_outage(620_000, 600_000).0.contains(&Succeeded),
         "paid after a refusal"
     );
 }
@@ -582,23 +597,38 @@ fn refusal_stops_an_unsent_action_whose_release_is_already_stored() {
     }
 }
 
-/// The call ends before its request is stored, so nothing orders that after the refusal.
 #[test]
-#[should_panic(expected = "an old refusal blocks the operator")]
-fn known_issue_old_refusal_does_not_block_an_approval_that_is_parked_in_an_outage() {
-    let first = start_call();
-    refuse_on_redial(&first);
-    let mut redial = start_redial(&start_redial(&first));
-    redial.host.refusal_age_ms = Some(3_600_000);
-    redial.host.archive.is_unavailable = true;
-    redial.take_turn("payout");
-    redial.take_turn("yes");
-    redial.hang_up(1_000);
-    redial.host.archive.is_unavailable = false;
-    assert_eq!(redial.close_call(CloseReason::CallerHungUp), [Parked]);
-    assert!(
-        (redial.iter_records())
-            .any(|kind| matches!(kind, Kind::SequenceRead(read) if read.length > 0)),
-        "an old refusal blocks the operator"
-    );
+fn only_an_old_refusal_precedes_an_approval_that_is_parked_in_an_outage() {
+    let end_calls: [fn(&mut Session); 3] = [
+        |_| {},
+        |session| {
+            session.send_frames(ScriptFrame::Silence, CallerFrame::LOST, 100);
+            session.wait_for_words("press 1.");
+        },
+        |session| {
+            session.send_silence(2_000);
+            session.say_sentence("i must go");
+        },
+    ];
+    for end_call in end_calls {
+        for (age_ms, is_old) in [(3_600_000, true), (1_000, false)] {
+            let first = start_call();
+            refuse_on_redial(&first);
+            let mut redial = start_redial(&start_redial(&first));
+            redial.host.refusal_age_ms = Some(age_ms);
+            redial.host.archive.is_unavailable = true;
+            redial.take_turn("payout");
+            redial.take_turn("yes");
+            end_call(&mut redial);
+            redial.hang_up(1_000);
+            assert_eq!(redial.count_requests("test_notify"), 1);
+            redial.host.archive.is_unavailable = false;
+            assert_eq!(redial.close_call(CloseReason::CallerHungUp), [Parked]);
+            assert_eq!(
+                (redial.iter_records())
+                    .any(|kind| matches!(kind, Kind::SequenceRead(read) if read.length > 0)),
+                is_old
+            );
+        }
+    }
 }

@@ -69,6 +69,8 @@ pub struct Host {
     pub archive: MemoryArchive,
     /// The time from an append to a sequence to its reply.
     pub sequence_delay: Duration,
+    /// While set, another log group cannot report its unstored refusals.
+    pub has_unreachable_group: bool,
     pub sync_delay: Duration,
     pub downlink_delay: Duration,
     /// By stage: the time without a response after which a second copy is sent.
@@ -127,6 +129,7 @@ impl Host {
             stages: Stages::new(profile, claims, seed),
             archive: MemoryArchive::default(),
             sequence_delay: Duration::from_millis(30),
+            has_unreachable_group: false,
             sync_delay: Duration::from_millis(10),
             downlink_delay: Duration::from_millis(2),
             hedge_delays: [None; 5],
@@ -438,6 +441,7 @@ impl Host {
                 self.cancel_copy(self.requests[&to_wire_id(id)].0, to_wire_id(id));
             }
             Output::AppendToSequence { .. } if self.archive.is_unavailable => {}
+            Output::AppendToSequence { is_late: true, .. } if self.has_unreachable_group => {}
             Output::AppendToSequence { append, .. } => {
                 let mut entries = self.archive.archive.append_to_sequence(&append).unwrap();
                 for entry in &mut entries {
