@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import record_pb2
 from history import Call, History, Json, PlayedFrame, SpokenWord
 from scripted_audio import FRAME_US, PROMPT, REPLY, Epoch
 
@@ -105,6 +106,19 @@ def is_hole_in_partition(
     )
 
 
+def list_prompt_continuations(call: Call) -> Iterator[int]:
+    """Yield the frame index at which each prompt continued in the epoch of a takeover."""
+    raises = call.get_records("epoch_raised")
+    epochs = [r["epoch"] for r in raises if r["cause"] == record_pb2.EPOCH_CAUSE_TAKEOVER]
+    frame_counts: dict[str, int] = {}
+    for segment in call.get_records("segment_started"):
+        if segment["is_fixed_prompt"]:
+            frame_count = sum(segment["word_frame_counts"])
+            skipped_count = frame_counts.setdefault(segment["text"], frame_count) - frame_count
+            if skipped_count > 0 and segment["epoch"] in epochs:
+                yield skipped_count
+
+
 def check_audio_order(call: Call, history: History) -> Iterator[str]:
     """Uses the indexes inside the samples, which no fence reads."""
     held_frames = set(list_held_frames(call, history))
@@ -119,7 +133,11 @@ def check_audio_order(call: Call, history: History) -> Iterator[str]:
         actual = (word.word_index, word.position)
         is_word_complete = previous.position == previous.length - 1
         if word.kind == PROMPT:
-            is_ordered = word.frame_index in (0, previous.frame_index + 1)
+            is_ordered = word.frame_index in (0, previous.frame_index + 1) or (
+                word.position == 0
+                and word.frame_index <= previous.frame_index
+                and word.frame_index in list_prompt_continuations(call)
+            )
         elif frame.epoch != previous_frame.epoch:
             is_ordered = word.position == 0
         elif (word.turn, word.step) != (previous.turn, previous.step):

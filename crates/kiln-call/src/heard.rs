@@ -139,6 +139,8 @@ struct PlayedPrompt {
     start: (Epoch, u32),
     /// The number of replies that started before it.
     reply_count: usize,
+    /// The words that have played, if the prompt is a repetition that only takeovers have interrupted.
+    resume_word_index: Option<u32>,
 }
 
 impl PlayedPrompts {
@@ -151,7 +153,15 @@ impl PlayedPrompts {
                     self.0.remove(0);
                 }
                 let last_started = replies.iter().rposition(|reply| !reply.segments.is_empty());
+                let is_repetition = self.0.last().is_some_and(|PlayedPrompt { words, .. }| {
+                    words.text == segment.text && words.requested_word_count < words.word_count
+                });
+                let skipped_words = segment
+                    .word_frame_counts
+                    .iter()
+                    .take_while(|count| **count == 0);
                 self.0.push(PlayedPrompt {
+                    resume_word_index: is_repetition.then(|| skipped_words.count() as u32),
                     words,
                     start: (segment.epoch, segment.first_frame_index),
                     reply_count: last_started.map_or(0, |index| index + 1),
@@ -160,10 +170,30 @@ impl PlayedPrompts {
             Some(Kind::EpochRaised(raised)) => {
                 for prompt in &mut self.0 {
                     prompt.words.handle_cancellation(raised);
+                    prompt.resume_word_index = (prompt.resume_word_index)
+                        .filter(|_| raised.cause() == EpochCause::Takeover)
+                        .map(|index| index.max(prompt.words.requested_word_count));
                 }
+            }
+            Some(Kind::UtteranceFinalized(utterance)) if utterance.is_backchannel => {}
+            // The words that were sent in a gap may have been lost.
+            Some(Kind::GapDetected(_) | Kind::SegmentStarted(_) | Kind::UtteranceFinalized(_)) => {
+                (self.0.iter_mut()).for_each(|prompt| prompt.resume_word_index = None)
             }
             _ => {}
         }
+    }
+
+    /// Returns the word at which the prompt with `text` starts. It restarts after one takeover, and
+    /// continues after further ones, or it might never end.
+    pub fn find_first_word_index(&self, text: &str) -> usize {
+        let last = self.0.last().filter(|prompt| prompt.words.text == text);
+        last.and_then(|prompt| {
+            prompt
+                .resume_word_index
+                .filter(|index| *index < prompt.words.word_count)
+        })
+        .unwrap_or(0) as usize
     }
 
     /// Keeps the prompts that began during the turn of `step`, for the next one.

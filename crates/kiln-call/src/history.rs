@@ -63,7 +63,7 @@ pub(crate) struct History {
     pub reprompt_delay_ms: Option<u32>,
     /// The unfinished actions, and those with unreported results, that the caller does not wait for.
     background_ids: Vec<ActionId>,
-    prompts: PlayedPrompts,
+    pub prompts: PlayedPrompts,
     /// The index after the last utterance with words.
     pub speech_end_frame: u32,
     /// The replies since the last turn.

@@ -97,7 +97,17 @@ impl Call {
     pub(super) fn queue_prompt(&mut self, kind: PromptKind, context: &Context) {
         let prompt = context.prompts.get_prompt(kind);
         if !prompt.audio.is_empty() {
-            self.playout.insert_prompt(Clip::from_prompt(prompt));
+            let first_word_index = match kind {
+                PromptKind::Greeting
+                | PromptKind::SayAgain
+                | PromptKind::Transfer
+                | PromptKind::TransferFailed
+                | PromptKind::Goodbye => self.history.prompts.find_first_word_index(&prompt.text),
+                // A takeover does not repeat the others.
+                _ => 0,
+            };
+            self.playout
+                .insert_prompt(Clip::from_prompt(prompt, first_word_index));
         }
     }
 

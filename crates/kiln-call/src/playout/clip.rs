@@ -49,15 +49,25 @@ struct Synthesis {
 pub(crate) struct InconsistentAudio;
 
 impl Clip {
-    pub fn from_prompt(prompt: &Prompt) -> Self {
+    /// The words before `first_word_index` get no frames. They stay in the text, which identifies the prompt.
+    pub fn from_prompt(prompt: &Prompt, first_word_index: usize) -> Self {
+        let mut word_frame_counts = prompt.word_frame_counts.clone();
+        let skipped_count: u32 = word_frame_counts.iter().take(first_word_index).sum();
+        let audio = match prompt.audio.get(skipped_count as usize..) {
+            Some(audio @ [_, ..]) if skipped_count > 0 => {
+                (word_frame_counts.iter_mut().take(first_word_index)).for_each(|count| *count = 0);
+                ClipAudio::Shared(audio.into())
+            }
+            _ => ClipAudio::Shared(prompt.audio.clone()),
+        };
         Self {
-            audio: ClipAudio::Shared(prompt.audio.clone()),
+            audio,
             start_index: None,
             step_id: None,
             first_word_index: 0,
             synthesis: None,
             text: prompt.text.clone(),
-            word_frame_counts: prompt.word_frame_counts.clone(),
+            word_frame_counts,
         }
     }
 

@@ -122,6 +122,22 @@ fn greeting_is_repeated_only_if_it_was_cut_short() {
 }
 
 #[test]
+fn greeting_ends_although_takeovers_keep_interrupting_it() {
+    let mut session = Session::open();
+    let start = session.get_time();
+    for _ in 0..8 {
+        session.send_silence(1_500);
+        session.host.take_over(true, false);
+    }
+    let text = session.get_heard_text(start);
+    assert_eq!(text.matches("Hello").count(), 2, "{text}");
+    for word in ["automated", "recorded.", "policy", "number?"] {
+        assert_contains(&text, word);
+    }
+    session.finish_call();
+}
+
+#[test]
 fn orphan_parks_a_held_payout_and_completes_a_released_one() {
     for (delay_ms, expected) in [(2_000, Parked), (4_600, Succeeded)] {
         let mut session = Session::start_at_approval();
