@@ -22,6 +22,8 @@ const GRACE_TIMEOUT: Duration = Duration::from_secs(3);
 const SLOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// Starved nodes are late in turn, so a shorter time in good health does not show a better node.
 const STABLE_DURATION: Duration = Duration::from_secs(2);
+/// How long a stall counts for [`LinkMonitor::with_stall_tolerance`].
+const STALL_HISTORY_DURATION: Duration = Duration::from_secs(30);
 
 /// A peer is reported once it has been avoided for this long. Short slow spells are normal.
 const REPORT_DELAY: Duration = Duration::from_secs(10);
@@ -73,6 +75,8 @@ struct Link {
     added_at: Timestamp,
     /// Until this time, the peer has recently been silent or late by itself, outside a grace period.
     erratic_until: Timestamp,
+    /// Until this time, the peer has recently returned from a short silence.
+    stall_expires_at: Timestamp,
     results: [ResultHistory; RESULT_KINDS.len()],
 }
 
@@ -103,6 +107,7 @@ impl Link {
 /// Call [`Self::update_links`] at least every 50 ms, after handling the messages that have arrived.
 pub struct LinkMonitor {
     silence_timeout: Duration,
+    tolerates_stalls: bool,
     links: Vec<Option<Link>>,
     /// The latest `now`, less `paused_duration`.
     clock: Timestamp,
@@ -123,6 +128,7 @@ impl LinkMonitor {
     pub fn new(silence_timeout: Duration) -> Self {
         Self {
             silence_timeout,
+            tolerates_stalls: false,
             links: Vec::new(),
             clock: Timestamp::ZERO,
             paused_duration: Duration::ZERO,
@@ -132,6 +138,13 @@ impl LinkMonitor {
             baselines: Default::default(),
             has_new_results: false,
         }
+    }
+
+    /// Doubles the timeout while several peers have recently returned from silences of about its length.
+    /// Moving work between such peers would interrupt it again and again.
+    pub fn with_stall_tolerance(mut self) -> Self {
+        self.tolerates_stalls = true;
+        self
     }
 
     /// Returns `now` less the time for which this process has been paused.
@@ -169,6 +182,11 @@ impl LinkMonitor {
     pub fn record_heartbeat(&mut self, now: Timestamp, index: usize, heartbeat: Heartbeat) {
         let (clock, timeout) = (self.read_clock(now), self.silence_timeout);
         let is_two_way = heartbeat.outbound_silence < timeout / 2;
+        let silence = self.get_link_mut(index).measure_silence(clock);
+        if is_two_way && (timeout / 2..timeout * 2).contains(&silence) && !self.is_in_grace_period()
+        {
+            self.get_link_mut(index).stall_expires_at = clock + STALL_HISTORY_DURATION;
+        }
         match self.get_state(index) {
             LinkState::Suspect if is_two_way && self.is_in_grace_period() => {
                 self.grace_until =
@@ -240,8 +258,12 @@ impl LinkMonitor {
         let are_all_erratic = self.links.iter().flatten().all(|link| {
             link.measure_silence(clock) >= self.silence_timeout / 2 || clock < link.erratic_until
         });
+        let stalled_links =
+            (self.links.iter().flatten()).filter(|link| clock < link.stall_expires_at);
         let timeout = if is_in_grace_period || are_all_erratic {
             GRACE_TIMEOUT.max(self.silence_timeout)
+        } else if self.tolerates_stalls && stalled_links.count() > 1 {
+            self.silence_timeout * 2
         } else {
             self.silence_timeout
         };

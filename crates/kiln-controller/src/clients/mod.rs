@@ -44,7 +44,7 @@ impl Clients {
         Self {
             connections: Slab::new(),
             indexes: FxHashMap::default(),
-            monitor: LinkMonitor::new(CLIENT_TIMEOUT),
+            monitor: LinkMonitor::new(CLIENT_TIMEOUT).with_stall_tolerance(),
             refusals: Default::default(),
             controller_id: seed as u32,
             has_new_report: false,

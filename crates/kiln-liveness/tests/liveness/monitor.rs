@@ -180,3 +180,22 @@ fn occasional_failures_avoid_no_peer() {
         assert_eq!(harness.run_peers(20, behaviours), [Healthy; 3]);
     }
 }
+
+#[test]
+fn timeout_is_doubled_while_several_peers_have_recently_stalled() {
+    let mut harness = Harness::new();
+    harness.monitor = harness.monitor.with_stall_tolerance();
+    for (index, silence_ms, expected, recovery_ms) in [
+        (0, 200, Down, 3000),
+        (0, 200, Down, 3000),
+        (1, 200, Down, 3000),
+        (2, 200, Suspect, 3000),
+        (0, 320, Down, 30_000),
+        (2, 200, Down, 0),
+    ] {
+        let mut behaviours = [Working; 3];
+        behaviours[index] = Silent;
+        assert_eq!(harness.run_peers(silence_ms, behaviours)[index], expected);
+        harness.run_peers(recovery_ms, [Working; 3]);
+    }
+}
