@@ -25,8 +25,10 @@ use crate::playout_buffer::{PlayoutBuffer, QueuedFrame};
 use crate::retention::Retention;
 use crate::{CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings, RESUME_TIMEOUT};
 
-/// 60 s of audio: a stall, then a gateway's wait for a pause, and its apology.
-const MAX_RETAINED_FRAME_COUNT: usize = 3000;
+/// 70 s of audio: a pause or partition of 60 s, and the reconnection.
+const MAX_RETAINED_FRAME_COUNT: usize = 3500;
+/// A call with this many unacknowledged frames (15 s) is stalled.
+const STALLED_FRAME_COUNT: usize = 750;
 
 /// A queued event. The frequent ones have small variants of their own.
 enum Output {
@@ -330,8 +332,13 @@ impl<Id: Copy + Eq> Client<Id> {
         self.calls.get(handle.index()).is_some_and(|call| {
             call.is_waiting()
                 && (now - call.stalled_since >= RESUME_TIMEOUT
-                    || call.unacknowledged_frames.len() >= MAX_RETAINED_FRAME_COUNT / 4)
+                    || call.unacknowledged_frames.len() >= STALLED_FRAME_COUNT)
         })
+    }
+
+    /// Returns whether the call's lease is valid. Otherwise another owner may exist unannounced.
+    pub fn has_lease(&self, now: Timestamp, handle: CallHandle) -> bool {
+        (self.calls.get(handle.index())).is_some_and(|call| call.lease.is_valid(now))
     }
 
     /// Returns whether a call retains frames that no controller is acknowledging in time.

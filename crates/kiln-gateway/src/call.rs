@@ -25,6 +25,8 @@ use crate::timeline::Timeline;
 
 /// How long after a late iteration no silence is sent.
 const SHEDDING_PERIOD: Duration = Duration::from_secs(1);
+/// A gateway is starved while its stalls are less than this apart.
+const STARVATION_PERIOD: Duration = Duration::from_millis(500);
 
 /// What all calls share.
 pub(crate) struct Context {
@@ -33,12 +35,16 @@ pub(crate) struct Context {
     pub apology: Vec<Audio>,
     /// The last time that this gateway was cut off or paused.
     pub last_cut_off_at: Option<Timestamp>,
+    /// The last time that this gateway reached no controller with a log quorum.
+    pub last_outage_at: Option<Timestamp>,
     /// The latest value read from the clock.
     pub latest_time: Timestamp,
     /// Until this time, the CPU goes to the callers' audio. The fence already drops late agent audio.
     sheds_output_until: Timestamp,
     /// Until this time, the gateway reports that it is too slow for the fence.
     pub starved_until: Timestamp,
+    /// The end of the last iteration that was too long for the fence.
+    last_stall_end: Option<Timestamp>,
 }
 
 impl Context {
@@ -48,9 +54,11 @@ impl Context {
             metrics: Metrics::default(),
             apology,
             last_cut_off_at: None,
+            last_outage_at: None,
             latest_time: Timestamp::ZERO,
             sheds_output_until: Timestamp::ZERO,
             starved_until: Timestamp::ZERO,
+            last_stall_end: None,
         }
     }
 
@@ -59,8 +67,12 @@ impl Context {
         if interval > MAX_STAMP_AGE / 2 {
             self.sheds_output_until = now + SHEDDING_PERIOD;
         }
-        if interval > MAX_STAMP_AGE {
-            self.starved_until = now + SHEDDING_PERIOD / 2;
+        // A single pause is over, so moving the calls would only add gaps.
+        if interval > MAX_STAMP_AGE
+            && (self.last_stall_end.replace(now))
+                .is_some_and(|end| now - interval < end + STARVATION_PERIOD)
+        {
+            self.starved_until = now + STARVATION_PERIOD;
         }
         if interval > PLAYOUT_LEASE {
             self.last_cut_off_at = Some(now);
@@ -455,6 +467,21 @@ impl Call {
             && events.capacity() > reserved_count
         {
             let _ = events.try_send(event);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_repeated_stalls_are_starvation() {
+        let mut context = Context::new(ClientDriver::with_seed(Default::default(), 0), Vec::new());
+        for (time_ms, expected) in [(1000, false), (3000, false), (3800, true)] {
+            let now = Timestamp::from_millis(time_ms);
+            context.record_poll_interval(now, Duration::from_millis(400));
+            assert_eq!(now < context.starved_until, expected, "{time_ms}");
         }
     }
 }

@@ -522,6 +522,9 @@ impl Gateway {
         let client = &mut self.context.driver.client;
         client.set_gateway_report(report);
         self.isolation.update_state(now, client, self.zone);
+        if client.get_best_link_state() >= LinkState::Suspect {
+            self.context.last_outage_at = Some(now);
+        }
         if self.isolation.is_unavailable() {
             self.context.last_cut_off_at = Some(now);
         }

@@ -16,6 +16,8 @@ use crate::rtp::{ConfirmedSource, PORT_OBSERVATION_PERIOD, RtpParameters};
 use crate::sip::SessionState;
 use crate::twilio::TwilioStream;
 
+const OWNERSHIP_CHECK_COUNT: u32 = 20;
+const OWNERSHIP_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
 const COMMAND_QUEUE_LENGTH: usize = 4096;
 /// One slot is reserved for `Ended`; each other kind of event is outstanding at most twice.
 pub const EVENT_QUEUE_LENGTH: usize = 16;
@@ -86,6 +88,8 @@ pub enum Command {
     CompleteReinvite,
     /// The reply is whether RTP or RTCP has arrived since that time.
     CheckMedia(Timestamp, oneshot::Sender<bool>),
+    /// The reply is whether this source is the owner, or `None` if its lease has expired.
+    CheckOwnership(oneshot::Sender<Option<bool>>),
     /// The outcome of a `ProbeRequested`.
     RecordProbe {
         is_answered: bool,
@@ -332,6 +336,19 @@ impl Leg {
         let (sender, has_media) = oneshot::channel();
         self.send_command(Command::CheckMedia(time, sender)).await;
         has_media.await.unwrap_or(false)
+    }
+
+    /// Returns whether this gateway owns the call, or `None` if no controller tells it in time.
+    pub async fn check_ownership(&self) -> Option<bool> {
+        for _ in 0..OWNERSHIP_CHECK_COUNT {
+            let (sender, reply) = oneshot::channel();
+            self.send_command(Command::CheckOwnership(sender)).await;
+            if let Some(is_owner) = reply.await.unwrap_or(Some(false)) {
+                return Some(is_owner);
+            }
+            tokio::time::sleep(OWNERSHIP_CHECK_INTERVAL).await;
+        }
+        None
     }
 
     /// Returns the local RTP port, or `None` if no port is free or the call has ended.

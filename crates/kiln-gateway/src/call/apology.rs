@@ -16,7 +16,7 @@ const MAX_SUPPRESSED_PACKET_AGE: Duration = Duration::from_secs(4);
 pub(super) struct Apology {
     pub due_at: Timestamp,
     next_index: usize,
-    started_at: Timestamp,
+    pub started_at: Timestamp,
 }
 
 #[derive(Debug, PartialEq, Eq)]

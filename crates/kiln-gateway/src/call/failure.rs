@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiln_client::RESUME_TIMEOUT;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
@@ -20,6 +21,8 @@ const HANG_UP_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
 /// With no packet for this long, the call is released without a request to the carrier.
 const MOVED_CALL_TIMEOUT: Duration = Duration::from_secs(40);
+/// How much longer a stalled Twilio stream stays open in an outage of every controller or of the log.
+const OUTAGE_STREAM_TIMEOUT: Duration = Duration::from_secs(12);
 
 impl Call {
     /// Lets the caller of a stalled call go. The call stays until its frames are logged.
@@ -76,6 +79,16 @@ impl Call {
         let Some(apology) = &mut self.apology else {
             return;
         };
+        // No other gateway could continue the call, and the audio until the next stream would be lost.
+        // If only this gateway lacks the controllers, `Isolation` closes the stream.
+        if is_deferred
+            && matches!(self.media, Media::Twilio(_))
+            && now - apology.started_at < OUTAGE_STREAM_TIMEOUT
+            && (context.last_outage_at).is_some_and(|time| now - time < RESUME_TIMEOUT)
+        {
+            apology.due_at = now + FRAME_DURATION;
+            return;
+        }
         let was_cut_off = context
             .last_cut_off_at
             .is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD);

@@ -24,7 +24,7 @@ pub(super) async fn exchange_request(
     let mut transaction = transport
         .send_request(request, protocol, connection)
         .await?;
-    let mut response = receive_final_response(&mut transaction).await?;
+    let mut response = receive_final_response(transport, &mut transaction).await?;
     if let Some(credential) = credential.filter(|_| is_challenge(&response)) {
         select_auth_quality(&mut response);
         rename_algorithm(&mut response.headers, "=SHA-256", "=SHA256");
@@ -32,7 +32,7 @@ pub(super) async fn exchange_request(
             handle_client_authenticate(sequence + 1, &transaction, response, credential).await?;
         rename_algorithm(&mut transaction.original.headers, "=SHA256", "=SHA-256");
         transaction.send().await?;
-        response = receive_final_response(&mut transaction).await?;
+        response = receive_final_response(transport, &mut transaction).await?;
     }
     if is_challenge(&response) {
         tracing::warn!(
@@ -46,8 +46,11 @@ pub(super) async fn exchange_request(
     Ok(response)
 }
 
-async fn receive_final_response(transaction: &mut Transaction) -> anyhow::Result<Response> {
-    while let Some(message) = transaction.receive().await {
+async fn receive_final_response(
+    transport: &Arc<SipTransport>,
+    transaction: &mut Transaction,
+) -> anyhow::Result<Response> {
+    while let Some(message) = transport.receive_response(transaction).await {
         if let SipMessage::Response(response) = message
             && response.status_code.kind() != StatusCodeKind::Provisional
         {

@@ -220,7 +220,7 @@ impl SipServer {
 }
 
 /// Fails the transaction, but not its dialog.
-fn request_retry(transaction: Box<Transaction>) {
+pub(super) fn request_retry(transaction: Box<Transaction>) {
     send_reply(
         transaction,
         StatusCode::ServerInternalError,

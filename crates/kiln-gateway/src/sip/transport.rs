@@ -40,6 +40,8 @@ use crate::{Listeners, SipSettings, tls};
 
 /// Holds the responses when a failed gateway's calls are all adopted at once.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// The first reconnection may get a shared outbound connection that has failed too.
+const MAX_RECONNECTION_COUNT: usize = 2;
 const SEND_QUEUE_LENGTH: usize = 4096;
 /// A connection with no message for this long is closed. A later request opens a new one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -183,6 +185,39 @@ impl SipTransport {
             Transaction::new_client(key, request, self.endpoint.clone(), connection);
         transaction.send().await?;
         Ok(transaction)
+    }
+
+    /// Returns the next response of a client `transaction`. If its connection closes first, the request
+    /// is retransmitted on a new one, because a connection can fail unnoticed while it is idle.
+    pub async fn receive_response(
+        self: &Arc<Self>,
+        transaction: &mut Transaction,
+    ) -> Option<SipMessage> {
+        let protocol = Protocol::from_connection(transaction.connection.as_ref());
+        for _ in 0..MAX_RECONNECTION_COUNT {
+            let token = (transaction.connection.as_ref()).and_then(SipConnection::cancel_token);
+            let Some(token) = token.filter(|_| protocol != Protocol::Udp) else {
+                break;
+            };
+            tokio::select! {
+                biased;
+                message = transaction.receive() => return message,
+                () = token.cancelled() => {}
+            }
+            let request = transaction.original.clone();
+            // The carrier may also respond on a connection of its own (RFC 3261, section 18.2.2).
+            let result = tokio::select! {
+                biased;
+                message = transaction.receive() => return message,
+                result = timeout(HANDSHAKE_TIMEOUT, self.connect(protocol, &request)) => result,
+            };
+            if let Ok(Ok(connection)) = result {
+                // A failed send closes the connection.
+                let _ = connection.send(request.into(), None).await;
+                transaction.connection = Some(connection);
+            }
+        }
+        transaction.receive().await
     }
 
     fn get_public_address(&self, protocol: Protocol) -> SocketAddr {

@@ -59,6 +59,17 @@ pub fn build_rtp_packet(sequence: u16, sample: u8) -> Vec<u8> {
     .concat()
 }
 
+/// A pause of the process interrupts a read that has a timeout.
+#[track_caller]
+fn receive_datagram(socket: &UdpSocket, buffer: &mut [u8]) -> (usize, SocketAddr) {
+    loop {
+        match socket.recv_from(buffer) {
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
+            result => return result.unwrap(),
+        }
+    }
+}
+
 fn is_audible(packet: &[u8]) -> bool {
     packet[1] & 0x7F == 0 && packet[12..] != [0xFF; 160]
 }
@@ -170,7 +181,7 @@ impl Carrier {
     pub fn receive_rtp(&self) -> (Vec<u8>, SocketAddr) {
         let mut buffer = [0; 2048];
         loop {
-            let (length, source) = self.media_socket.recv_from(&mut buffer).unwrap();
+            let (length, source) = receive_datagram(&self.media_socket, &mut buffer);
             if is_audible(&buffer[..length]) {
                 return (buffer[..length].to_vec(), source);
             }
@@ -220,7 +231,7 @@ impl Carrier {
         } else {
             let mut buffer = [0; 4096];
             let length;
-            (length, source) = self.signalling_socket.recv_from(&mut buffer).unwrap();
+            (length, source) = receive_datagram(&self.signalling_socket, &mut buffer);
             message.push_str(str::from_utf8(&buffer[..length]).unwrap());
         }
         if self.received_messages.contains(&message) {

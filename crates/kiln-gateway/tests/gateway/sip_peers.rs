@@ -377,11 +377,15 @@ fn gateway_with_one_silent_call_reports_a_cut_once_its_probes_are_unanswered() {
     let mut carrier = Carrier::new(cluster.start_gateway().sip_address);
     let allow_header = "Allow: INVITE, ACK, OPTIONS, BYE\r\n";
     let answer = carrier.send_request("INVITE", allow_header, &carrier.build_sdp("sendrecv"));
-    for status in ["200 OK", "405 Method Not Allowed"].repeat(3) {
-        let probe = carrier.answer_request("OPTIONS", status, "");
-        assert_eq!(find_line(&probe, "From: "), find_line(&answer, "To: "));
-    }
-    assert!(!(cluster.lock_controller().carrier_verdicts).contains(&Some(false)));
+    // A pause of this process rightly makes a probe time out, so the six answers may take several rounds.
+    wait_until(|| {
+        cluster.lock_controller().carrier_verdicts.clear();
+        for status in ["200 OK", "405 Method Not Allowed"].repeat(3) {
+            let probe = carrier.answer_request("OPTIONS", status, "");
+            assert_eq!(find_line(&probe, "From: "), find_line(&answer, "To: "));
+        }
+        !(cluster.lock_controller().carrier_verdicts).contains(&Some(false))
+    });
     cluster.wait_for_controller(|state| state.carrier_verdicts.contains(&Some(false)));
 }
 
@@ -519,4 +523,50 @@ fn call_moves_after_a_failed_probe_only_to_a_gateway_whose_own_probe_is_answered
             carrier.send_response(&request, "500 Server Internal Error", "");
         }
     }
+}
+
+#[test]
+fn former_owner_does_not_refresh_the_target_with_its_answer_to_an_update() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+    // Its own socket keeps the responses apart from the new owner's re-INVITE.
+    let mut refresher = Carrier::new(gateways[0].sip_address);
+    (refresher.to_header, refresher.sequence) = (carrier.to_header.clone(), 10);
+    refresher.rewrite_message = |message| message.replace("Contact:", "X-Contact:").into_bytes();
+    let mut wait_for_response = |status: &str, has_contact: bool| {
+        wait_until(|| {
+            let response = refresher.send_request("UPDATE", "", "");
+            response[8..].starts_with(status) && response.contains("Contact: ") == has_contact
+        })
+    };
+    wait_for_response("200", true);
+    (cluster.lock_controller()).request_adoption(&gateways[1].name);
+    assert!(carrier.receive_message().starts_with("INVITE"));
+    wait_for_response("500", false);
+}
+
+#[test]
+fn request_is_retransmitted_on_a_new_connection_if_its_own_closes() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let timeout = Some(crate::cluster::TIMEOUT);
+    socket2::SockRef::from(&listener)
+        .set_read_timeout(timeout)
+        .unwrap();
+    let mut carrier = Carrier::new(gateway.sip_address);
+    carrier.contact = listener.local_addr().unwrap().to_string();
+    carrier.stream = Some(std::io::BufReader::new(crate::cluster::connect_stream(
+        gateway.sip_address,
+        None,
+    )));
+    carrier.send_invite("sendrecv");
+    (cluster.lock_controller()).request_end(CloseReason::AgentHungUp);
+    let bye = carrier.drop_message();
+    carrier.stream = None;
+    carrier.stream = Some(std::io::BufReader::new(Box::new(
+        listener.accept().unwrap().0,
+    )));
+    assert_eq!(carrier.answer_request("BYE", "200 OK", ""), bye);
 }

@@ -468,6 +468,35 @@ fn redirect_continues_a_stalled_call_without_an_apology_once_the_retained_frames
 }
 
 #[test]
+fn stalled_stream_stays_open_while_no_controller_has_a_quorum() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    // A controller in another zone shows that the gateway is not cut off.
+    cluster.zone = 1;
+    let gateway = cluster.start_gateway();
+    let (mut stream, _) = twilio.start_call(&cluster, &gateway);
+    cluster.lock_controller().adopter_name = Some("none".to_owned());
+    cluster.lock_controller().gateway_without_quorum = gateway.name.clone();
+    cluster.lock_controller().is_log_stalled = true;
+    let get_counter = |name: &str| gateway.node.get_status().counters[name];
+    stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
+    // Each frame takes one status interval of 100 ms.
+    let mut stalled_frame_count = 0;
+    while stalled_frame_count < 5 {
+        let frame_count = get_counter("carrier_frames");
+        stream.send_silence(1);
+        wait_until(|| {
+            get_counter("carrier_frames") + get_counter("carrier_calls_failed") > frame_count
+        });
+        assert_eq!(get_counter("carrier_calls_failed"), 0);
+        stalled_frame_count += get_counter("carrier_calls_stalled");
+    }
+    stream.send_audio(0, &[2; 160]);
+    cluster.lock_controller().gateway_without_quorum.clear();
+    cluster.lock_controller().is_log_stalled = false;
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
+}
+
+#[test]
 fn apology_waits_for_silent_audio_after_a_key_press() {
     for is_pause_complete in [false, true] {
         let mut cluster = Cluster::start();

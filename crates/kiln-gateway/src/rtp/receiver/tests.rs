@@ -27,11 +27,10 @@ struct Line {
 }
 
 impl Line {
-    /// Creates a line whose first packet is not delayed, and which has had its extended waits.
+    /// Creates a line whose first packet is not delayed.
     fn new() -> Self {
         let mut receiver = RtpReceiver::default();
         receiver.reorder_buffer.has_started = true;
-        receiver.reorder_buffer.extended_wait_count = 0;
         receiver.configure(Timestamp::ZERO, [Some(EVENT), None], true);
         Self {
             receiver,
@@ -141,7 +140,7 @@ fn first_packet_is_logged_after_the_second_overtook_it() {
 
 #[test]
 fn loss_is_a_gap_and_a_packet_after_its_gap_is_discarded() {
-    let mut line = Line::new();
+    let mut line = start_line_after_losses();
     for (sequence, label) in [(0, 'a'), (3, 'd'), (4, 'e'), (1, 'b'), (5, 'f')] {
         line.send_audio(sequence, sequence.into(), label);
     }
@@ -1058,31 +1057,30 @@ fn send_late_packets(mut line: Line) -> String {
 
 #[test]
 fn reorder_timeout_grows_after_a_late_packet() {
-    assert_eq!(send_late_packets(Line::new())[10..], "a".repeat(40));
+    assert_eq!(
+        send_late_packets(start_line_after_losses())[10..],
+        "a".repeat(40)
+    );
 }
 
 type StartLine = fn() -> Line;
 /// A line after and before its first losses, each with its longest wait in milliseconds.
-const LINE_STATES: [(StartLine, u64); 2] = [(Line::new, 40), (start_line_without_losses, 200)];
+const LINE_STATES: [(StartLine, u64); 2] = [(start_line_after_losses, 40), (Line::new, 200)];
 
-fn start_line_without_losses() -> Line {
+fn start_line_after_losses() -> Line {
     let mut line = Line::new();
-    line.receiver.reorder_buffer = ReorderBuffer::default();
-    line.receiver.reorder_buffer.has_started = true;
+    line.receiver.reorder_buffer.extended_wait_count = 0;
     line
 }
 
 #[test]
 fn first_late_packet_of_a_call_is_logged_in_order() {
-    assert_eq!(
-        send_late_packets(start_line_without_losses()),
-        "a".repeat(50)
-    );
+    assert_eq!(send_late_packets(Line::new()), "a".repeat(50));
 }
 
 /// Sends the packets with `sequences`, which are speech from `first_speech_sequence` on.
 fn send_reordered_speech(first_speech_sequence: u16, sequences: &[u16]) -> String {
-    let mut line = start_line_without_losses();
+    let mut line = Line::new();
     for &sequence in sequences {
         let sample = if sequence < first_speech_sequence {
             0xFE
@@ -1104,7 +1102,7 @@ fn wait_for_a_missing_packet_is_extended_in_speech_but_not_at_its_onset() {
 
 #[test]
 fn wait_for_a_missing_packet_is_short_after_three_losses() {
-    let mut line = start_line_without_losses();
+    let mut line = Line::new();
     let mut loss_sequences = Vec::new();
     for sequence in (0..80).filter(|sequence| sequence % 20 != 1) {
         line.send_audio(sequence, sequence.into(), 'a');
@@ -1211,7 +1209,7 @@ fn known_issue_stall_in_speech_is_a_loss_for_over_15_s_after_a_move() {
 
 #[test]
 fn key_after_a_loss_is_logged_without_the_extended_wait() {
-    let mut line = start_line_without_losses();
+    let mut line = Line::new();
     line.send_audio(0, 0, 'a');
     line.send_audio(2, 2, 'c');
     line.send_packet(EVENT, 3, 3 * 160, &build_event(b'5', 0));

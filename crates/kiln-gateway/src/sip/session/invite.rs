@@ -14,7 +14,7 @@ use crate::leg::{CarrierState, Command};
 use crate::rtp::RtpParameters;
 use crate::sip::hosts::resolve_hosts;
 use crate::sip::sdp::extract_body_part;
-use crate::sip::server::{send_reply, wait_for_request};
+use crate::sip::server::{request_retry, send_reply, wait_for_request};
 use crate::sip::session_timer::{MIN_INTERVAL_SECONDS, SessionTimer};
 use crate::sip::{ALLOWED_METHODS, CALL_ID_HEADER, build_header};
 
@@ -71,25 +71,44 @@ impl Session {
         resolve_hosts(&mut request.body).await;
         let request = &transaction.original;
         let requests_offer = request.method == Method::Invite && request.body.is_empty();
-        if self.is_offer_pending && (request.method == Method::Invite || !request.body.is_empty()) {
+        // An UPDATE without an offer does not collide with a new owner's re-INVITE. If that has
+        // overtaken the response, our `Contact` would move the carrier's requests back here.
+        let may_be_overtaken = request.method == Method::Update && request.body.is_empty();
+        let is_owner = match may_be_overtaken && self.role != Role::Copy && self.phase.has_leg() {
+            true => self.leg.check_ownership().await,
+            false => Some(true),
+        };
+        let request = &transaction.original;
+        if is_owner == Some(false) {
+            request_retry(transaction);
+        } else if self.is_offer_pending
+            && (request.method == Method::Invite || !request.body.is_empty())
+        {
             send_reply(transaction, StatusCode::RequestPending, None);
         } else if let Err((status, header)) = self.state.apply_request(request) {
             send_reply(transaction, status, [header]);
         } else if !self.phase.has_leg() || self.send_media_parameters(requests_offer).await {
-            self.accept_request(transaction).await;
+            self.accept_request(transaction, is_owner.is_some()).await;
         } else {
             send_reply(transaction, StatusCode::ServerInternalError, None);
         }
     }
 
     /// Sends the 200 for an applied INVITE or UPDATE. An INVITE with no offer gets ours.
-    pub(super) async fn accept_request(&mut self, mut transaction: Box<Transaction>) {
+    pub(super) async fn accept_request(
+        &mut self,
+        mut transaction: Box<Transaction>,
+        refreshes_target: bool,
+    ) {
         let request = &transaction.original;
         let is_invite = request.method == Method::Invite;
         let is_offer = is_invite && request.body.is_empty();
         let body =
             (is_invite || !request.body.is_empty()).then(|| self.build_description(is_offer));
         let mut headers = self.build_session_headers(false, body.is_some());
+        if !refreshes_target {
+            headers.retain(|header| header.name() != "Contact");
+        }
         headers.extend(
             request
                 .record_route_headers()

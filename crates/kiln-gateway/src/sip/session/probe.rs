@@ -93,7 +93,7 @@ async fn exchange_probe(
 ) -> bool {
     let exchange = async {
         let transaction = transport.send_request(request, protocol, connection).await;
-        transaction.ok()?.receive().await
+        transport.receive_response(&mut transaction.ok()?).await
     };
     matches!(timeout(CARRIER_PROBE_TIMEOUT, exchange).await, Ok(Some(_)))
 }
