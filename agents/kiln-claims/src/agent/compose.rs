@@ -78,6 +78,7 @@ impl Step<'_> {
         sentences.push(last_sentence);
         sentences.retain(|sentence| !sentence.is_empty());
 
+        let has_unsent_payout = self.has_unsent_payout();
         let mut reply = Reply::new(sentences.join(" ")).accept_last_words();
         let has_request = cancellation.is_some() || (requests_consent && !self.input.is_closing());
         let suspension = (!has_request).then(|| self.start_suspension()).flatten();
@@ -117,7 +118,9 @@ impl Step<'_> {
         if self.state.has_policy() {
             reply = reply.with_label("policy", &self.state.policy_number);
         }
-        if self.state.is_payout_paused() {
+        if self.state.is_payout_paused()
+            || (!self.state.due_cancellations.is_empty() && has_unsent_payout)
+        {
             reply = reply.pause_release();
         }
         // An operator must review each later call with a claim's label before executing its payout.

@@ -212,7 +212,11 @@ impl Step<'_> {
                 NoteKind::BankDetails => redact_numbers(utterance, 2),
                 _ => redact_text(utterance),
             };
-            self.actions.extend(self.build_notes(kind, &text));
+            let named_claim = matches!(kind, NoteKind::Dispute | NoteKind::Request)
+                .then(|| self.find_only_named_claim(utterance));
+            let claim = named_claim.flatten().or(self.state.get_claim());
+            self.actions
+                .extend(self.build_claim_notes(claim, kind, &text));
             self.is_text_stored |= kind != NoteKind::ContactNumber;
         }
         self.state.has_policy()

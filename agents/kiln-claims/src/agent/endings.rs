@@ -223,21 +223,24 @@ impl Step<'_> {
                     .state
                     .has_only_earlier_approval(claim, self.state.payout),
             });
-        if let Some(claim_id) = is_objection
+        let names_other_claim = (self.find_only_named_claim(utterance))
+            .map(|claim| Some(claim) != self.state.get_claim());
+        // Each cancellation waits for the one before, so these are first.
+        if blocks_payout || self.state.get_claim().is_none() || names_other_claim.is_none() {
+            self.cancel_unsent_payouts();
+        }
+        if let Some(claim_id) = (is_objection || self.has_unsent_payout())
             .then(|| self.find_named_claim(utterance))
             .flatten()
             && !self.is_refusal_stored
         {
             self.cancel_payout(&claim_id);
         }
-        if !keeps_approval {
+        if !keeps_approval && (blocks_payout || names_other_claim != Some(true)) {
             self.cancel_current_payout();
         }
         if is_objection && (blocks_payout || self.may_mean_earlier_payout()) {
             self.cancel_earlier_payouts();
-        }
-        if blocks_payout || self.state.get_claim().is_none() {
-            self.cancel_unsent_payouts();
         }
         self.is_handover = true;
         self.remark = match kind {

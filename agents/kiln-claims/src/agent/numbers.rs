@@ -1,6 +1,6 @@
 //! Decides what a dictated number is, and looks up a policy number.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use kiln_agent::Trigger;
 use kiln_agent::spoken::{Match, find_digit_runs, spell_digits};
@@ -34,6 +34,17 @@ fn are_nearly_equal(left: &str, right: &str) -> bool {
         .filter(|(left, right)| left != right)
         .count()
         <= MAX_MISHEARD_DIGITS
+}
+
+/// Returns whether `number` is a phone number that may not be the caller's current one.
+fn is_foreign_phone_number(utterance: &Utterance, number: &Match<String>) -> bool {
+    const MAX_PREFIX_WORDS: usize = 12;
+    let Range { start, end } = number.range;
+    utterance.matches(Rule::ContactContext)
+        && (utterance.matches_in(
+            Rule::ForeignNumberPrefix,
+            start.saturating_sub(MAX_PREFIX_WORDS)..start,
+        ) || utterance.matches_in(Rule::ForeignNumberSuffix, end..utterance.words.len()))
 }
 
 impl Step<'_> {
@@ -81,7 +92,7 @@ impl Step<'_> {
         self.is_text_stored = true;
     }
 
-    /// Returns whether `number` is a reference or another party's policy, which only a note needs.
+    /// Returns whether `number` is a reference, or another party's policy or phone, which only a note needs.
     fn is_detail_number(&self, utterance: &Utterance, number: &Match<String>) -> bool {
         let has_claim = matches!(self.state.phase, Phase::OpeningClaim | Phase::ClaimOpen(_));
         match utterance.matches(Rule::PolicyContext) {
@@ -96,6 +107,7 @@ impl Step<'_> {
                         && is_loss(utterance)
                         && utterance.matches_in(Rule::OtherPartyContext, 0..number.range.start))
             }
+            false if self.state.has_policy() && is_foreign_phone_number(utterance, number) => true,
             false => {
                 self.state.has_policy()
                     && utterance.matches_in(Rule::ReferenceContext, 0..number.range.start)

@@ -76,9 +76,9 @@ impl Step<'_> {
         let is_unexplained = settled.is_none()
             && match self.is_about_payment() {
                 true => {
-                    (self.has_unsent_payout()
-                        || !utterance.matches_any(&[Rule::HolderDoubt, Rule::AccountDoubt]))
-                        && doubts[0].is_none()
+                    self.has_unsent_payout()
+                        || (!utterance.matches_any(&[Rule::HolderDoubt, Rule::AccountDoubt])
+                            && doubts[0].is_none())
                 }
                 false => doubts.iter().all(Option::is_none),
             }
@@ -126,17 +126,28 @@ impl Step<'_> {
         let state = &*self.state;
         // Before a claim, an unexplained turn gets the read-back again.
         let has_claim = state.phase == Phase::OpeningClaim || state.iter_claims().next().is_some();
-        // An unclear answer to a confirmation gets that question again.
-        if (state.confirmation.is_some()
-            && utterance.matches_any(&[Rule::LeadingYes, Rule::LeadingNo]))
-            || utterance.matches(Rule::Emergency)
+        if utterance.matches(Rule::Emergency) {
+            return self.has_unsent_payout()
+                && utterance.matches_any(&[
+                    Rule::ApprovalSubject,
+                    Rule::Withdrawal,
+                    Rule::PayoutHold,
+                ]);
+        } else if state.confirmation.is_some()
+            && utterance.matches(Rule::LeadingYes)
+            && !self.has_unsent_payout()
         {
+            // An unclear "yes" gets that question again.
             return false;
         } else if self.has_unsent_payout() && self.is_payout_refusal(utterance) {
             // A turn with a gap is asked for again, and refuses nothing.
             return self.input.has_gap;
         }
         let mut rules = POSITION_RULES.to_vec();
+        rules.extend(state.confirmation.is_some().then_some(Rule::Occasion));
+        rules.extend(
+            find_dictation(utterance, &state.partial_digits, "").map(|_| Rule::NumberContext),
+        );
         rules.extend((!self.has_unsent_payout()).then_some(Rule::PlainRefusal));
         rules.extend(state.is_between_claims().then_some(Rule::Disclaimer));
         rules.extend(state.is_between_claims().then_some(Rule::Abandonment));
@@ -181,8 +192,7 @@ impl Step<'_> {
                     || (utterance.matches(Rule::PolicyMention)
                         && !utterance.matches(Rule::SeparateLoss))))
             || (state.get_claim().is_some() && utterance.matches(Rule::LossDenial)))
-            && find_dictation(utterance, &state.partial_digits, "").is_none()
-            && self.find_handover_reason(utterance).is_none()
+            && (self.input.has_gap || self.find_handover_reason(utterance).is_none())
     }
 
     /// Returns whether `utterance` may object to a policy number that the caller has accepted.

@@ -92,7 +92,9 @@ impl Step<'_> {
             self.has_payout_result() || matches!(state.payout, Payout::Offered | Payout::Requested);
         state.iter_claims().next().is_some()
             && (utterance.matches(Rule::PaymentRefusal)
-                || ((state.has_stated_offer || self.may_mean_earlier_payout())
+                || ((state.has_stated_offer
+                    || state.topics.contains(&Topic::Payout)
+                    || self.may_mean_earlier_payout())
                     && utterance.matches(Rule::Withdrawal))
                 || (self.has_unsent_payout() && utterance.matches(Rule::PayoutHold))
                 || (is_offer_open && utterance.matches(Rule::OfferRefusal)))
@@ -120,6 +122,7 @@ impl Step<'_> {
     /// Cancels the payout that `utterance` names, or else the current claim's. Unless it names one
     /// for certain, it cancels every unsent payout.
     pub(super) fn apply_payout_refusal(&mut self, utterance: &Utterance) {
+        self.state.topics.retain(|topic| *topic != Topic::Payout);
         let names_unclaimed_loss = self.state.get_claim().is_some_and(|claim| {
             have_different_causes(&claim.description, &self.state.description)
                 && count_shared_subjects(utterance, &self.state.description) > 0

@@ -14,14 +14,18 @@ impl Step<'_> {
             self.notices.push(Notice::Introduction);
         }
         for notice in self.state.stated_notices.clone() {
-            let is_unheard = notice
-                .build_sentence(self.state)
-                .is_some_and(|sentence| !self.input.has_heard(&sentence));
+            let sentence = notice.build_sentence(self.state).unwrap_or_default();
+            let is_unheard = !sentence.is_empty() && !self.input.has_heard(&sentence);
+            // An answer to the platform's request for consent removes the reply before it from `heard`.
+            let precedes_answered_offer = self.state.has_stated_offer
+                && !(self.input.heard.iter()).any(|reply| reply.text.contains(&sentence));
             match notice {
                 // Each question has the read-back until the caller accepts it.
                 Notice::PolicyVerified => {}
                 Notice::Description => self.state.is_description_unheard = is_unheard,
                 Notice::Assumptions => self.state.has_unfamiliar_words |= is_unheard,
+                Notice::Status | Notice::Cover | Notice::ClaimOpened if precedes_answered_offer => {
+                }
                 _ if is_unheard => self.notices.push(notice),
                 _ => {}
             }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::Step;
 use super::doubts::Doubt;
 use super::state::{Confirmation, Notice, Phase, Topic, push_unique};
+use crate::api::Claim;
 use crate::language::loss::{count_shared_subjects, find_shared_subjects, is_loss};
 use crate::language::{Rule, Utterance};
 
@@ -45,6 +46,8 @@ pub(super) struct Selection {
     pub(super) claim_id: Option<String>,
     /// Every word of the turn is accounted for, and none points to another claim.
     pub(super) is_certain: bool,
+    /// No reference points to another claim.
+    is_consistent: bool,
     has_exclusion: bool,
 }
 
@@ -158,12 +161,20 @@ impl Step<'_> {
                 && !has_unknown_order
                 && !self.input.has_gap
                 && !utterance.has_unknown_word(),
+            is_consistent: is_consistent && !has_unknown_order,
             has_exclusion: !excluded_ids.is_empty(),
         }
     }
 
     pub(super) fn find_named_claim(&self, utterance: &Utterance) -> Option<String> {
         self.resolve_selection(utterance).claim_id
+    }
+
+    /// Returns the claim that `utterance` refers to, if it refers to no other.
+    pub(super) fn find_only_named_claim(&self, utterance: &Utterance) -> Option<&Claim> {
+        let selection = self.resolve_selection(utterance);
+        let claim_id = selection.claim_id.filter(|_| selection.is_consistent)?;
+        Some(self.state.find_claim(&claim_id)?.0)
     }
 
     /// A request is served for the claim that is being opened, so the caller must confirm one that may name another.

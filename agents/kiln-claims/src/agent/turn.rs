@@ -78,8 +78,11 @@ impl Step<'_> {
             }
             .into();
         } else {
-            let has_open_question = self.state.confirmation.is_some()
-                && utterance.matches_any(&[Rule::LeadingYes, Rule::LeadingNo]);
+            let has_open_question = self.state.confirmation.as_ref().is_some_and(|question| {
+                *question == Confirmation::EarlierPayout
+                    || !utterance.matches(Rule::ApprovalSubject)
+            }) && utterance
+                .matches_any(&[Rule::LeadingYes, Rule::LeadingNo]);
             self.apply_utterance(&utterance);
             if !has_open_question {
                 self.check_for_earlier_withdrawal(&utterance);
@@ -178,6 +181,9 @@ impl Step<'_> {
 
     fn apply_utterance(&mut self, utterance: &Utterance) {
         if utterance.matches(Rule::Emergency) {
+            if utterance.matches(Rule::PaymentRefusal) && !self.input.has_gap {
+                self.cancel_unsent_payouts();
+            }
             return self.refer_to_emergency_services();
         } else if self.input.has_gap {
             return self.apply_fragment(utterance);

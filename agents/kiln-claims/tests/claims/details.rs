@@ -427,3 +427,44 @@ fn unexplained_digits_reach_no_note() {
         );
     }
 }
+
+#[test]
+fn dispute_or_request_is_noted_on_the_claim_that_it_names() {
+    for text in [
+        "the kitchen offer is too low",
+        "please cancel the first claim",
+    ] {
+        let mut call = start_call(&["my bike was stolen", "yes"]);
+        call.say_turn(text);
+        let claim_id = &call.stand_in.list_facts()["claim"][0];
+        assert!(call.plan.actions[0].arguments.contains(claim_id), "{text}");
+    }
+}
+
+#[test]
+fn only_the_callers_current_phone_is_a_contact_number() {
+    for (prefix, is_contact) in [
+        ("my old phone number was", false),
+        ("my phone number is not", false),
+        ("don't call me on", false),
+        ("the plumber's phone number is", false),
+        ("the other driver's mobile is", false),
+        ("my mobile's", true),
+        ("if i'm not in ring me on", true),
+        ("ask the plumber to call me on", true),
+        ("i'm at my sister's call me on", true),
+    ] {
+        let notes = start_call(&[&format!("{prefix} 07700900123")]).join_notes();
+        assert!(notes.contains("07700900123"), "{notes}");
+        assert_eq!(notes.contains("contact_number"), is_contact, "{prefix}");
+    }
+}
+
+#[test]
+fn statement_before_an_approved_offer_is_not_repeated() {
+    let mut call = start_call(&["what is the status and can i have the payout"]);
+    call.input.heard.clear();
+    call.finish_action();
+    call.say_turn("that's all");
+    assert!(!call.get_last_reply().contains("has an offer"));
+}

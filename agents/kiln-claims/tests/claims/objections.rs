@@ -285,3 +285,59 @@ fn cancellation_for_a_doubt_is_noted_and_not_called_a_refusal() {
     let sentence = script.render(kiln_consent::Template::CancellationUnconfirmed);
     assert!(sentence.contains("approve it again") && call.join_notes().contains("tried to stop"));
 }
+
+#[test]
+fn objection_beside_any_other_business_stops_a_delayed_payout() {
+    let second_loss = "my bike was stolen";
+    for (turns, text) in [
+        (
+            &[][..],
+            "i've changed my mind please call me on 07700900123",
+        ),
+        (&[], "send it to 12345678 instead"),
+        (&[], "cancel the payout i can smell gas"),
+        (&[], "scrap what i agreed to i can smell gas"),
+        (&[second_loss], "no and scrap what i agreed to"),
+        (&[second_loss, "yes"], "the offer is too low"),
+        (&[second_loss, "yes"], "that is not enough for the kitchen"),
+    ] {
+        let mut call = start_delayed_payout();
+        let claim_id = call.plan.labels["claim"].clone();
+        for turn in turns {
+            if call.say_turn(turn).is_awaiting_result {
+                call.defer_action();
+                call.finish_action();
+            }
+        }
+        assert!(!call.plan.pauses_release(), "{turns:?}");
+        call.say_turn(text);
+        assert!(
+            call.cancelled_keys == [claim_id] || call.plan.pauses_release(),
+            "{text}"
+        );
+        assert_eq!(call.get_last_reply().contains("999"), text.contains("gas"));
+    }
+    for text in [
+        "my mobile number is 07700900123",
+        "please call me on 07700900123",
+        "i can smell gas",
+    ] {
+        let mut call = start_delayed_payout();
+        call.say_turn(text);
+        assert!(
+            !call.is_cancelling() && !call.plan.pauses_release(),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn refusal_during_the_lookup_is_followed_by_no_offer() {
+    for text in ["actually no don't pay it yet", "i've changed my mind"] {
+        let mut call = Conversation::new().open_claim();
+        call.say_turn("i would like the payout");
+        call.say_turn(text);
+        call.finish_actions();
+        assert!(!call.is_offering(), "{text}");
+    }
+}

@@ -1,0 +1,11 @@
+# Somebody else's phone became the contact number
+
+**Found by** an independent test of calls against the promises, by a model.
+
+**Symptom.** "The plumber's number is ..." and "don't call me on ..." sent a `contact_number` note.
+
+**Cause.** Any word about a phone made the digits the caller's.
+
+**Fix.** After another party, a negation or "old", the whole turn is a detail.
+
+**Test.** `only_the_callers_current_phone_is_a_contact_number` in `kiln-claims`.
