@@ -6,6 +6,4 @@
 
 **Fix.** It passes a frame that has only a key. Such a frame also no longer matches a key of an owner that started after it.
 
-**Open.** Such a frame is identified by its key alone, so one press can match another: `known_issue_repeated_key_of_a_copy_is_not_matched_with_a_press_that_it_lost`.
-
 **Tests.** `key_in_silence_that_the_copy_lacks_does_not_stop_its_takeover` and `first_key_of_a_new_owner_is_not_an_earlier_press_of_that_key` in `kiln-media`.

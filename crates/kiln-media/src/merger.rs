@@ -65,6 +65,14 @@ impl Anchor {
         Some(self.digest) == digest
             && (self.is_redundant || input.is_redundant)
             && !self.is_key_before_stream(input)
+            && !self.is_lost_key(input)
+    }
+
+    /// Returns whether `input` had a loss at this key, and has passed the time of the press.
+    fn is_lost_key(&self, input: &Input) -> bool {
+        self.digest == u64::from(self.keypad)
+            && self.index < input.loss_end
+            && self.index + MAX_DRIFT_FRAME_COUNT < input.position
     }
 
     /// Presses of one key look alike, but a primary source has none from before its start.
@@ -514,8 +522,19 @@ impl Merger {
         let Some(oldest) = input.pending.front() else {
             return Timestamp::MAX;
         };
-        if self.is_superseded(input) || input.pending.len() > MAX_BACKLOG_FRAME_COUNT {
+        if self.is_closed || input.pending.len() > MAX_BACKLOG_FRAME_COUNT {
             return Timestamp::ZERO;
+        }
+        if self.is_superseded(input) {
+            // A carrier can apply a re-INVITE late. Only the rate of arrival tells that from a backlog.
+            let may_be_live = input.alignment == Alignment::Unknown
+                && oldest.frame.sequence >= input.backlog_end
+                && input.next_rank.is_none()
+                && oldest.log_tail.start == self.content_end;
+            return match may_be_live {
+                true => oldest.arrived_at + FEED_TIMEOUT,
+                false => Timestamp::ZERO,
+            };
         }
         // Only the owner's next frames show whether this is hold music, or a transferred conversation.
         let may_be_hold_music = input.is_redundant && self.is_on_hold;
@@ -698,6 +717,7 @@ impl Merger {
                 true => self.skip_filler(index),
                 false => self.inputs[index].unmatched_filler_count += 1,
             }
+            self.inputs[index].record_skipped_filler(frame);
         } else {
             self.push_pending_frame(now, index, frame, digest);
         }
@@ -760,6 +780,7 @@ impl Merger {
             frame: *frame,
             digest,
             arrived_at: now,
+            log_tail: self.content_end..self.mark.frame_count,
         });
     }
 
@@ -797,10 +818,9 @@ impl Merger {
                 input.alignment = Alignment::Aligned;
             }
         }
-        let (position, audio_count) = (input.position, input.count_first_audio(skipped_count));
         let position = match skipped_count {
             0 => anchor.index,
-            _ => self.find_hole(position..anchor.index, audio_count),
+            _ => self.find_hole_before_match(&self.inputs[index], skipped_count, anchor.index),
         };
         self.inputs[index].position = position.min(anchor.index);
         self.log_late_frames(index, skipped_count + usize::from(has_new_key), effects);
@@ -1079,10 +1099,11 @@ impl Merger {
             && (input.is_aligned() || input.is_redundant)
         {
             let is_loss = (oldest.frame).has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
-            let input = &mut self.inputs[index];
+            let (frame, input) = (oldest.frame, &mut self.inputs[index]);
             input.has_unlogged_loss |= is_loss && anchor.is_none();
             input.pending.pop_front();
             input.position += u32::from(input.position == log_index);
+            input.record_skipped_filler(&frame);
         }
     }
 

@@ -1,14 +1,15 @@
 //! One source's frames, from their arrival to their acknowledgement.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::{FRAME_BYTES, FRAME_DURATION, Timestamp};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::MAX_DRIFT_FRAME_COUNT;
 use super::silence::SkippedAudio;
+use super::{MAX_DRIFT_FRAME_COUNT, MIN_WORD_FRAME_COUNT};
 use crate::LogMark;
 
 /// Identifies a frame by its audio, or else its key. A *filler* has neither: it is digital silence,
@@ -27,12 +28,14 @@ pub(super) struct PendingFrame {
     pub frame: CallerFrame,
     pub digest: Option<u64>,
     pub arrived_at: Timestamp,
+    /// The log indexes of the fillers after the last audio, at `arrived_at`.
+    pub log_tail: Range<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub(super) enum Alignment {
     Unknown,
-    /// The source has fed the log or delivered a duplicate, so `position` is valid.
+    /// The source has fed the log, or delivered a duplicate or live audio, so `position` is valid.
     Aligned,
     /// A redundant source delivers other samples than the log has, for example after transcoding.
     Mismatched,
@@ -100,6 +103,8 @@ pub(super) struct Input {
     pub is_witness: bool,
     /// The copy became the feed while it was `Mismatched`, so no other source will match its audio.
     pub has_fed_mismatched: bool,
+    /// The `position` after the last placeholder for a loss that stood for a logged frame.
+    pub loss_end: u32,
 }
 
 impl Input {
@@ -132,6 +137,7 @@ impl Input {
             silence_confirmed_at: Timestamp::ZERO,
             is_witness: false,
             has_fed_mismatched: false,
+            loss_end: 0,
         }
     }
 
@@ -147,6 +153,13 @@ impl Input {
     /// only once the source has attached.
     pub fn get_min_position(&self) -> u32 {
         (self.position).saturating_sub(MAX_DRIFT_FRAME_COUNT * u32::from(!self.is_sequence_known))
+    }
+
+    /// Records that `frame` stood for the logged frame before `position`.
+    pub fn record_skipped_filler(&mut self, frame: &CallerFrame) {
+        if frame.has_flag(CallerFrame::LOST) {
+            self.loss_end = self.position;
+        }
     }
 
     pub fn is_aligned(&self) -> bool {
@@ -172,6 +185,19 @@ impl Input {
                     .back()
                     .is_some_and(|last| now - last.arrived_at > elapsed / 2)
         })
+    }
+
+    /// Returns the log index at which the pending audio arrived, if it did so in real time
+    /// while the log got no audio. The carrier then sent that audio to this source alone.
+    pub fn find_live_position(&self) -> Option<u32> {
+        let mut audio = self.pending.iter().filter(|frame| frame.digest.is_some());
+        let (first, last) = (audio.next()?, audio.next_back()?);
+        let frame_count = last.frame.sequence - first.frame.sequence;
+        (self.alignment == Alignment::Unknown
+            && frame_count >= MIN_WORD_FRAME_COUNT
+            && last.arrived_at - first.arrived_at >= FRAME_DURATION * frame_count / 2
+            && first.log_tail.start == last.log_tail.start)
+            .then_some(last.log_tail.end)
     }
 
     /// Returns a lower bound on the log index of the pending audio, for a source that is not aligned.

@@ -8,7 +8,7 @@ use kiln_protocol::record::record::Kind;
 use zerocopy::IntoBytes;
 
 use super::input::{Alignment, Input, compute_digest};
-use super::{FEED_TIMEOUT, Merger, OVERLAP_FRAME_COUNT};
+use super::{FEED_TIMEOUT, MAX_DRIFT_FRAME_COUNT, Merger, OVERLAP_FRAME_COUNT};
 use crate::Effect;
 
 /// The flags that say nothing about the caller's audio.
@@ -18,7 +18,7 @@ const PLAYOUT_FLAGS: u8 =
 impl Merger {
     /// Returns the first of `indexes` where the log can lack `frame_count` frames of audio: in a run of
     /// as many fillers, or at a gap between sources. Otherwise returns their end.
-    pub(super) fn find_hole(&self, indexes: Range<u32>, frame_count: u32) -> u32 {
+    fn find_hole(&self, indexes: Range<u32>, frame_count: u32) -> u32 {
         let gap = (self.gaps.iter())
             .find(|gap| !gap.is_loss && (indexes.start..=indexes.end).contains(&gap.index));
         let end_index = gap.map_or(indexes.end, |gap| gap.index);
@@ -34,6 +34,28 @@ impl Merger {
             hole_start = anchor.index + 1;
         }
         end_index
+    }
+
+    /// Returns where the log lacks the first `frame_count` pending frames of `input`, whose next frame is
+    /// at `match_index`. Only a filler among them can stand for logged audio, and after a long loss for more.
+    pub(super) fn find_hole_before_match(
+        &self,
+        input: &Input,
+        frame_count: usize,
+        match_index: u32,
+    ) -> u32 {
+        let filler_count = (input.pending.iter().take(frame_count))
+            .skip_while(|pending| pending.digest.is_none())
+            .filter(|pending| pending.digest.is_none())
+            .count();
+        let end_anchor = (self.anchors).partition_point(|anchor| anchor.index < match_index);
+        let min_position = (self.anchors.range(..end_anchor).rev())
+            .filter(|anchor| !anchor.is_silence_for(input))
+            .nth(filler_count)
+            .filter(|_| filler_count < MAX_DRIFT_FRAME_COUNT as usize)
+            .map_or(0, |anchor| anchor.index + 1);
+        let audio_count = input.count_first_audio(frame_count);
+        self.find_hole(input.position.max(min_position)..match_index, audio_count)
     }
 
     /// Returns where the log lacks the pending audio of `input`, which is aligned. A gateway limits
@@ -101,10 +123,19 @@ impl Merger {
         (self.anchors.back()).is_some_and(|anchor| anchor.index >= self.inputs[index].start.1)
     }
 
+    /// Returns where the pending audio of `input` arrived live, unless a backlog has since been logged there.
+    fn find_live_hole(&self, input: &Input) -> Option<u32> {
+        input.find_live_position().filter(|position| {
+            let audio_count = input.count_first_audio(usize::MAX);
+            self.find_hole(*position..self.mark.frame_count, audio_count) == *position
+        })
+    }
+
     /// Returns whether the log can lack the first `frame_count` pending frames of a copy at its position.
     fn is_at_hole(&self, input: &Input, frame_count: usize) -> bool {
         let audio_count = input.count_first_audio(frame_count);
         self.find_next_gap(input.position) == Some(input.position)
+            || self.find_live_hole(input) == Some(input.position)
             || input.find_content_arrival() > Some(self.content_at)
                 && input.position >= self.content_end
             || self.has_exact_copies
@@ -124,6 +155,9 @@ impl Merger {
         {
             return end_index;
         }
+        if let Some(position) = self.find_live_hole(input) {
+            return position;
+        }
         let mut position = input.estimate_position().max(input.min_late_position);
         let has_anchors = (self.anchors.front()).is_some_and(|anchor| anchor.index < position);
         if !self.has_exact_copies || !has_anchors {
@@ -140,7 +174,11 @@ impl Merger {
             return self.inputs[index].pending.clear();
         }
         if !input.is_aligned() || input.position < input.min_late_position {
+            let is_live_primary = !input.is_redundant && self.find_live_hole(input).is_some();
             self.inputs[index].position = self.estimate_late_position(input);
+            if is_live_primary {
+                self.inputs[index].alignment = Alignment::Aligned;
+            }
         } else {
             let was_continuous = self.is_continuous(input) || self.is_superseded(input);
             self.inputs[index].position = self.find_loss_end(input);

@@ -127,6 +127,13 @@ impl Harness {
         self.apply_effects(effects);
     }
 
+    fn deliver_in_real_time(&mut self, source: u32, text: &str) {
+        for symbol in text.chars() {
+            self.wait(20);
+            self.deliver(source, &symbol.to_string());
+        }
+    }
+
     fn wait(&mut self, duration_ms: u64) {
         self.now += Duration::from_millis(duration_ms);
         let mut effects = Vec::new();
@@ -993,8 +1000,7 @@ fn key_in_silence_that_the_copy_lacks_does_not_stop_its_takeover() {
 }
 
 #[test]
-#[should_panic(expected = "a press matched an earlier one")]
-fn known_issue_repeated_key_of_a_copy_is_not_matched_with_a_press_that_it_lost() {
+fn repeated_key_of_a_copy_is_not_matched_with_a_press_that_it_lost() {
     let mut harness = Harness::new(true);
     let silence = ".".repeat(60);
     harness.deliver(0, &format!("a#{silence}"));
@@ -1192,4 +1198,76 @@ fn known_issue_padded_half_frame_matches_the_frame_of_a_copy() {
     harness.deliver(0, "b");
     harness.wait(2000);
     assert!(harness.late.is_empty(), "the half frame is logged twice");
+}
+
+#[test]
+fn press_whose_first_packet_a_copy_lost_is_logged_once() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a#..");
+    harness.deliver(COPY, "a_#.");
+    harness.merger.set_delivering(0, false);
+    harness.wait(900);
+    harness.assert_log("a#..", &[]);
+}
+
+#[test]
+fn audio_after_a_delayed_reinvite_is_late_where_the_feed_lost_it() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.merger.set_delivering(0, true);
+    harness.merger.set_owner(0, 3);
+    harness.deliver(0, "_bc");
+    harness.deliver_in_real_time(SUCCESSOR, "defgh");
+    harness.deliver(0, "_____i");
+    harness.wait(300);
+    harness.assert_log("a|_bc_____i", &[(4, "defgh")]);
+}
+
+#[test]
+fn live_audio_of_a_copy_that_never_matched_is_late_where_it_arrived() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "ab..");
+    harness.add_source(COPY);
+    for symbol in ["c", "d", "e", "f", "g"] {
+        harness.deliver_in_real_time(COPY, symbol);
+        harness.deliver(0, ".");
+    }
+    harness.merger.set_delivering(COPY, false);
+    harness.deliver_in_real_time(0, "!hi");
+    harness.wait(900);
+    harness.assert_log("ab......._hi", &[(8, "cdefg")]);
+}
+
+#[test]
+fn late_audio_that_runs_into_a_match_directly_precedes_it() {
+    for (text, expected_late) in [("...fgh", "fg"), ("...e_gh", "eg")] {
+        let mut harness = Harness::new(true);
+        harness.deliver(0, "a");
+        harness.deliver(COPY, "a");
+        harness.replace_owner();
+        harness.deliver(SUCCESSOR, "bcd___h");
+        harness.wait(300);
+        harness.deliver(COPY, text);
+        harness.assert_log("a|bcd___h", &[(4, expected_late)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the late audio is misplaced")]
+fn known_issue_unmatched_backlog_of_a_copy_follows_the_audio_that_its_silence_hid() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "bcd___hijk");
+    harness.wait(300);
+    harness.deliver(COPY, "...ef");
+    harness.merger.set_delivering(COPY, false);
+    harness.wait(900);
+    let [(position, text)] = &harness.late[..] else {
+        panic!("expected one late record: {:?}", harness.late);
+    };
+    assert_eq!(text, "ef");
+    assert!((4..=7).contains(position), "the late audio is misplaced");
 }
