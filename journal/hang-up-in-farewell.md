@@ -14,12 +14,9 @@ gateway discarded the goodbye prompt, which [is now due until played](failed-tra
 
 Only endings in consecutive turns count.
 
-## Open
-
-The fourth in a row still does not wait: `known_issue_fourth_farewell_in_a_row_plays_in_full`. A recording
-never leaves time for a farewell, and `recording_that_repeats_for_ever_is_disconnected` requires the hang-up
-by its seventh repetition. A limit of four also meets that, but only moves the defect to the fifth farewell, so it was not kept.
+The fourth in a row at first still did not wait, because a recording never leaves time for a farewell. A higher limit only
+moved the defect. That farewell now plays, and words over it end the call at once, so a caller who listens hears all of it.
 
 ## Tests
 
-`farewell_plays_in_full_after_earlier_ones_were_withdrawn`.
+`farewell_plays_in_full_after_earlier_ones_were_withdrawn`, `fourth_farewell_in_a_row_plays_in_full`, `recording_that_repeats_for_ever_is_disconnected`.

@@ -34,6 +34,8 @@ pub(crate) struct History {
     pub last_step: StepId,
     /// The last step, with its logged words, while it has no plan.
     pub open_step: Option<Box<StepCommitted>>,
+    /// The last step, if it was abandoned.
+    pub abandoned_step: Option<Box<StepCommitted>>,
     /// The last step is open or was abandoned, so the next one takes over its input.
     lacks_plan: bool,
     /// The last step's reply ends with a request for consent.
@@ -150,7 +152,10 @@ impl History {
             }
             Some(Kind::StepCommitted(commit)) => {
                 match self.open_step.take() {
-                    Some(_) => self.set_last_reply(commit.reply.clone()),
+                    Some(step) => {
+                        self.set_last_reply(commit.reply.clone());
+                        self.abandoned_step = commit.is_abandoned().then_some(step);
+                    }
                     None => self.start_step(commit),
                 }
                 self.apply_plan(commit);
@@ -289,7 +294,7 @@ impl History {
             turn: commit.turn,
             step: commit.step,
         };
-        self.lacks_plan = true;
+        (self.lacks_plan, self.abandoned_step) = (true, None);
         self.replies
             .push(Reply::new(self.last_step, commit.reply.clone()));
     }

@@ -24,6 +24,8 @@ pub(crate) struct Line {
     /// Consecutive lost frames at the end of the log.
     pub lost_run_length: u32,
     pub is_on_hold: bool,
+    /// The frames of the last hold.
+    pub hold_frames: Range<u32>,
     /// The first frame that this owner has seen.
     first_frame: u32,
     /// When frame 0 would have arrived with the least delay seen lately.
@@ -45,6 +47,7 @@ impl Line {
             verified_frame_count: 0,
             lost_run_length: 0,
             is_on_hold: false,
+            hold_frames: 0..0,
             origin_micros: 0,
             stall_end_frame: frame_count,
             gaps: EventRate::new(frame_count),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kiln_protocol::Epoch;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{ConsentMark, Record, StepCommitted};
+use kiln_protocol::record::{ConsentMark, ConsentStepKind, Record, StepCommitted};
 
 use crate::timing::to_frame_count;
 use crate::{PromptKind, Prompts};
@@ -17,7 +17,7 @@ const NOTICE_FRAMES: u32 = to_frame_count(2_000);
 /// Each request is identified by the log's frame count at its start.
 #[derive(Debug, Default)]
 pub(crate) struct RepeatRequests {
-    /// The log index of the last late words.
+    /// The log index of the last late words, or of the last step that acted despite a long gap.
     late_position: Option<u32>,
     /// The last request that no later record can revoke.
     completed: Option<u32>,
@@ -95,9 +95,13 @@ impl RepeatRequests {
         if step.plan.consent.is_some() {
             self.consent_frames = frame_count..frame_count;
         }
+        let has_long_gap = step.input.has_gap && !step.input.is_gap_short();
+        if has_long_gap && step.step == 0 && is_answered_by_result(step) {
+            self.late_position = self.late_position.max(Some(frame_count));
+        }
         match step.consent.filter(|_| step.plan.consent.is_none()) {
             Some(_) => {}
-            None if step.input.has_gap && !step.input.is_gap_short() => {
+            None if has_long_gap => {
                 let previous = self.gap_reply.replace((frame_count, step.turn));
                 self.complete_request(previous);
             }
@@ -108,5 +112,14 @@ impl RepeatRequests {
 
     fn complete_request<T>(&mut self, request: Option<(u32, T)>) {
         self.completed = (self.completed).max(request.map(|(frame_count, _)| frame_count));
+    }
+}
+
+/// Returns whether the reply to an action's result, which knows of no gap, will follow that of `step`.
+fn is_answered_by_result(step: &StepCommitted) -> bool {
+    match (&step.plan.consent, step.consent) {
+        (Some(request), _) => request.is_refused() && !request.is_unconfirmed(),
+        (None, Some(template)) => template.kind() == ConsentStepKind::Acknowledgement,
+        (None, None) => (step.plan.actions.iter()).any(|action| !action.is_background()),
     }
 }

@@ -257,10 +257,12 @@ pub fn is_question_void(evidence: &Evidence) -> bool {
 }
 
 /// Returns whether `losses`, which follow the start of the terms, would hide a word of them if the
-/// line lost the same in the other direction.
+/// line lost the same in the other direction. The directions are not exactly aligned, so a loss
+/// that starts near the end of the terms counts whole.
 fn may_hide_terms(request: &Request, losses: impl Iterator<Item = Range<u32>> + Clone) -> bool {
     let end_frame = request.terms_end_frame.unwrap_or(u32::MAX);
-    let losses = losses.map(move |frames| frames.start.min(end_frame)..frames.end.min(end_frame));
+    let losses = losses
+        .filter(move |frames| frames.start.saturating_sub(MAX_TIMING_ERROR_FRAMES) < end_frame);
     request.earlier_terms_end_frame.is_none()
         && exceeds_window_limit(losses, MAX_LOST_FRAMES, WORD_WINDOW_FRAMES)
 }

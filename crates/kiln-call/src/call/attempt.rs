@@ -62,6 +62,12 @@ impl Attempt {
     }
 }
 
+/// Returns the agent's part of `reply`, which follows the platform's `outcome_text`.
+pub(super) fn strip_outcome(reply: &str, outcome_text: &str) -> String {
+    let text = reply.strip_prefix(outcome_text).unwrap_or(reply);
+    text.trim_start().into()
+}
+
 impl Call {
     pub(super) fn advance_attempt(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
         if let Some(attempt) = &self.attempt
@@ -255,12 +261,8 @@ impl Call {
             let outcome_text = self.consents.speech.build_outcome_text(&attempt.input);
             let body = RequestBody::Reasoning {
                 input: attempt.input.clone(),
-                reply_prefix: (reply_prefix.as_deref()).map(|text| {
-                    text.strip_prefix(&outcome_text)
-                        .unwrap_or(text)
-                        .trim_start()
-                        .into()
-                }),
+                reply_prefix: (reply_prefix.as_deref())
+                    .map(|text| strip_outcome(text, &outcome_text)),
             };
             attempt.reply = reply_prefix.unwrap_or(outcome_text);
             attempt.request = Some(self.requester.start_with_urgency(body, urgency, context));

@@ -7,6 +7,7 @@ use kiln_protocol::record::{StepCommitted, Word, record::Kind};
 use kiln_protocol::{Message, Timestamp};
 
 use super::Call;
+use super::attempt::strip_outcome;
 use crate::history::order_key_presses;
 use crate::timing::{Backoff, to_duration};
 use crate::{Context, Output, RequestBody, RequestId};
@@ -15,6 +16,7 @@ use crate::{Context, Output, RequestBody, RequestId};
 #[derive(Debug)]
 pub(super) struct ClosingStep {
     input: StepInput,
+    reply_prefix: Option<String>,
     /// The words of the turn that the line's end left open.
     words: Vec<Word>,
     /// The running request and its timeout.
@@ -52,11 +54,15 @@ impl Call {
             if self.history.accepts_last_words && self.actions.has_foreground_request() {
                 return true;
             }
-            let Some(input) = self.build_closing_input() else {
+            let Some((input, reply_prefix)) =
+                (self.build_closing_input().map(|input| (input, None)))
+                    .or_else(|| self.build_resumed_input())
+            else {
                 return false;
             };
             self.closing_step = Some(Box::new(ClosingStep {
                 input,
+                reply_prefix,
                 words: self.history.take_words(),
                 request: None,
                 backoff: Backoff::default(),
@@ -79,13 +85,25 @@ impl Call {
         {
             let body = RequestBody::Reasoning {
                 input: step.input.clone(),
-                reply_prefix: None,
+                reply_prefix: step.reply_prefix.clone(),
             };
             let timeout_at = context.now + to_duration(context.settings.stage_timeout_ms);
             step.request = Some((self.requester.start_request(body, context), timeout_at));
             self.wakeup.wake_at(timeout_at);
         }
         !is_overdue
+    }
+
+    /// Returns the input and the words of a step that only the line's end interrupted. They may announce an action.
+    fn build_resumed_input(&self) -> Option<(StepInput, Option<String>)> {
+        let step = (self.history.abandoned_step.as_ref())
+            .filter(|_| self.history.iter_turn_utterances().next().is_none())?;
+        let input = StepInput {
+            is_closing: Some(true),
+            ..step.input.clone()
+        };
+        let outcome_text = self.consents.speech.build_outcome_text(&input);
+        Some((input, Some(strip_outcome(&step.reply, &outcome_text))))
     }
 
     /// Returns `None` if the agent needs no closing step.

@@ -26,7 +26,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(240);
 const RINGING_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long the caller may keep the call on hold.
 const CARRIER_HOLD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-/// After this many consecutive farewells that were talked over, the next ending does not wait for its own.
+/// After this many consecutive farewells that were talked over, words over the next one end the call at once.
 const MAX_INTERRUPTED_ENDINGS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -287,10 +287,16 @@ impl Call {
                 self.playout.clips.is_empty() || self.wakeup.has_passed(timeout_at, context.now)
             }
             _ => {
-                !has_open_turn
-                    && self.recognizer.is_caller_silent()
-                    && (!self.has_unfinished_speech()
-                        || self.history.ending_count > MAX_INTERRUPTED_ENDINGS)
+                let is_farewell_over = match has_open_turn {
+                    true => {
+                        self.history.ending_count > MAX_INTERRUPTED_ENDINGS
+                            && (self.history.replies.iter()).any(|reply| {
+                                reply.count_heard_words(self.playout.played) < reply.word_count
+                            })
+                    }
+                    false => self.recognizer.is_caller_silent() && !self.has_unfinished_speech(),
+                };
+                is_farewell_over
                     && !self.is_result_awaited()
                     && self.late_speech.is_idle()
                     && !self.silence.is_repetition_awaited

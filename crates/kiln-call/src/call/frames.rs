@@ -6,7 +6,7 @@ use std::time::Duration;
 use kiln_audio::detector::Activity;
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::AnswerKind;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, SILENCE};
 use kiln_protocol::record::{
     GapDetected, PlayoutPosition, UtteranceFinalized, Voice, record::Kind,
 };
@@ -110,8 +110,8 @@ impl Call {
             self.record_playout_report();
         }
         let gap = self.line.push_frame(frame.flags);
-        let has_audio =
-            !frame.has_flag(CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD);
+        let has_audio = !frame.has_flag(CallerFrame::LOST | CallerFrame::SUPPRESSED)
+            && (!self.line.is_on_hold || (self.is_in_transfer() && frame.audio != SILENCE));
         let played_level = self.playout.get_played_level(self.line.frame_count - 1);
         let activity = self
             .recognizer
@@ -131,6 +131,9 @@ impl Call {
                 // The signalling of a hold may lag its audio, in both directions.
                 if self.line.is_on_hold {
                     self.record_playout_loss();
+                    self.line.hold_frames = self.line.frame_count - 1..u32::MAX;
+                } else {
+                    self.line.hold_frames.end = self.line.frame_count - 1;
                 }
             }
             let key = if self.line.is_on_hold {
@@ -277,8 +280,17 @@ impl Call {
             let is_echo = repeats_playout
                 && !utterance.is_prominent
                 && (self.recognizer.detector.has_echo() || !self.is_consent_pending());
-            let is_backchannel = is_echo || utterance.is_backchannel(lexicon);
-            self.train_detector(&utterance, repeats_playout);
+            // While a transfer rings, the sound may be the carrier's, so it is only logged.
+            let is_on_hold = self.line.hold_frames.start <= utterance.first_frame
+                && utterance.first_frame < self.line.hold_frames.end
+                && (utterance.words.last())
+                    .is_none_or(|word| word.end_frame <= self.line.hold_frames.end);
+            let is_backchannel = is_echo
+                || utterance.is_backchannel(lexicon)
+                || (is_on_hold && !utterance.words.is_empty());
+            if !is_on_hold {
+                self.train_detector(&utterance, repeats_playout);
+            }
             if let Some(word) = utterance.words.last().filter(|_| !is_backchannel) {
                 let estimate = self
                     .line
@@ -290,6 +302,7 @@ impl Call {
                 self.silence.note_words();
             } else if utterance.is_prominent
                 && !utterance.overlaps_agent
+                && !is_on_hold
                 && (is_backchannel || utterance.may_be_speech)
             {
                 self.silence

@@ -106,6 +106,12 @@ impl Silence {
         }
     }
 
+    /// Returns the silence before the next filler.
+    pub fn get_filler_delay(&self, context: &Context) -> Duration {
+        let is_repeated = self.late_since.is_some() && self.filler_count >= FILLERS_BEFORE_BACKOFF;
+        to_duration(context.settings.filler_delay_ms << u32::from(is_repeated))
+    }
+
     pub fn note_goodbye(&mut self, context: &Context) {
         self.reprompt_count = context.settings.max_reprompts + 1;
     }
@@ -167,9 +173,7 @@ impl Call {
         if self.silence.late_since.is_none() {
             self.silence.filler_count = 0;
         }
-        let is_repeated = self.silence.filler_count >= FILLERS_BEFORE_BACKOFF;
-        let mut due =
-            silent_since + to_duration(context.settings.filler_delay_ms << u32::from(is_repeated));
+        let mut due = silent_since + self.silence.get_filler_delay(context);
         if let Some(wait) = self.find_gate_wait(turn) {
             if !self.has_wait_ended(wait, context.now) {
                 return None;

@@ -200,7 +200,7 @@ impl Call {
         // The previous owner may have been about to play a filler.
         let restart_ms = REPLY_RESTART_MS * u32::from(self.has_unfinished_speech());
         self.silence.counted_from =
-            context.now + to_duration(restart_ms) - to_duration(context.settings.filler_delay_ms);
+            context.now + to_duration(restart_ms) - self.silence.get_filler_delay(context);
         self.playout.rewind(0, context);
         if let Phase::Ending { reason, .. } = self.phase {
             context.outputs.push(Output::EndCall(reason));

@@ -25,6 +25,10 @@ pub const PROTECTED_WAIT_MS: u32 = 4_100;
 const MAX_DOUBTFUL_WAIT_MS: u32 = 5_200;
 /// The longest unprotected wait in a turn whose last words may be lost.
 const MAX_GAP_WAIT_MS: u32 = 2_400;
+/// The longest wait for requested digits after a sentence that sounds complete.
+const MAX_FIRST_DIGIT_WAIT_MS: u32 = 2_400;
+/// Multiplies the odds while the requested digits have not begun.
+const MISSING_DIGITS_FACTOR: f32 = 0.05;
 /// The detector's odds are raised to these powers below and above 1. Its high scores are
 /// overconfident, because a caller may go on after a complete sentence.
 const CALIBRATION_EXPONENTS: [f32; 2] = [1.1, 0.62];
@@ -103,6 +107,14 @@ pub struct Pause<'a> {
     pub noise_rate: f32,
     /// The caller's earlier pauses.
     pub statistics: PauseStatistics,
+}
+
+impl Pause<'_> {
+    /// Returns whether the agent has asked for digits and the turn has none.
+    fn lacks_digits(&self, lexicon: &Lexicon) -> bool {
+        self.expectation.kind() == AnswerKind::Digits
+            && !(self.transcript.split(' ')).any(|word| lexicon.is_number(word))
+    }
 }
 
 /// The policy's verdict on a pause.
@@ -264,6 +276,12 @@ impl TurnSettings {
             _ if pause.may_have_lost_ending => {
                 model.choose_wait(odds, pause_scale, MAX_GAP_WAIT_MS)
             }
+            _ if pause.lacks_digits(lexicon)
+                && pause.score >= Some(0.5)
+                && lexicon.weigh_ending(pause.transcript) == 1.0 =>
+            {
+                model.choose_wait(odds, pause_scale, MAX_FIRST_DIGIT_WAIT_MS)
+            }
             _ => model.choose_wait(odds, pause_scale, max_wait_ms.min(MAX_DOUBTFUL_WAIT_MS)),
         };
         let reason = match pause.score {
@@ -323,7 +341,7 @@ fn estimate_odds(
     let mut words = pause.transcript.split(' ');
     let dialogue_factor = match pause.expectation.kind() {
         AnswerKind::YesNo if words.any(|word| lexicon.is_polar_answer(word)) => 2.5,
-        AnswerKind::Digits if !words.any(|word| lexicon.is_number(word)) => 0.05,
+        _ if pause.lacks_digits(lexicon) => MISSING_DIGITS_FACTOR,
         AnswerKind::Description => 0.55,
         _ => 1.0,
     };

@@ -221,8 +221,7 @@ fn reply_after_the_goodbye_restarts_the_reprompts() {
 }
 
 #[test]
-#[should_panic(expected = "the hang-up preceded the end of the farewell")]
-fn known_issue_fourth_farewell_in_a_row_plays_in_full() {
+fn fourth_farewell_in_a_row_plays_in_full() {
     let mut session = start_call();
     for _ in 0..3 {
         session.say_sentence("goodbye");
@@ -285,4 +284,21 @@ fn retry_waits_for_the_delay_that_the_tool_asks_for() {
         let wait_ms = session.wait_until(|session| session.host.stages.test_requests.len() == 2);
         assert!((29_900..30_100).contains(&wait_ms), "{wait_ms} ms");
     }
+}
+
+#[test]
+fn changes_of_gateway_do_not_postpone_a_filler() {
+    let mut session = start_call();
+    session.inject_fault(is_tool_response, u32::MAX, Delivery::Drop);
+    session.say_sentence("lookup");
+    (0..3).for_each(|_| drop(session.listen_to_reply()));
+    let frame_count = session.host.played_frames.len();
+    for _ in 0..3 {
+        let host = &mut session.host;
+        let played = host.played_frames.last().unwrap().position;
+        host.call.suspend_playout(&mut host.context);
+        host.call.resume_playout(played, false, &mut host.context);
+        session.send_silence(1_200);
+    }
+    assert!(session.host.played_frames.len() > frame_count);
 }

@@ -220,3 +220,20 @@ fn line_with_gaps_shortens_doubtful_waits_but_not_protected_ones() {
     };
     assert_eq!(decide_wait_ms(&unfinished, 10), PROTECTED_WAIT_MS);
 }
+
+#[test]
+fn complete_sentence_instead_of_the_requested_digits_gets_no_long_wait() {
+    for (transcript, score, expected_ms) in [
+        ("could you say that again", 0.7, 620..2_500),
+        ("i do not have it", 0.9, 620..2_500),
+        ("the policy number", 0.05, 4_000..5_300),
+        ("my policy number is", 0.7, 4_000..5_300),
+    ] {
+        let mut pause = build_pause(transcript);
+        pause.score = Some(score);
+        pause.expectation.set_kind(AnswerKind::Digits);
+        (0..4).for_each(|_| pause.statistics.add_pause(940, false));
+        let wait_ms = decide_wait_ms(&pause, 10);
+        assert!(expected_ms.contains(&wait_ms), "{transcript}: {wait_ms}");
+    }
+}

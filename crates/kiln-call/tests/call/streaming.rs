@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kiln_protocol::record::record;
+use kiln_agent::{Action, Agent, Prompts, Reply, StepInput, Trigger};
+use kiln_protocol::record::{CloseReason, record};
 use kiln_protocol::worker::ReplyWords;
 use kiln_protocol::worker::response::Kind;
 
@@ -105,4 +106,45 @@ fn later_clause_plays_only_once_its_text_is_durable() {
     let delay = session.get_time().as_micros() as i64 - extension.unwrap().0.as_micros() as i64;
     assert!((0..60_000).contains(&delay), "{delay}");
     session.finish_call();
+}
+
+struct BookingAgent;
+
+impl Agent for BookingAgent {
+    type State = ();
+
+    fn prompts(&self) -> Prompts {
+        Prompts::with_greeting("Hello.")
+    }
+
+    fn build_reply(&self, _: &mut (), input: &StepInput) -> Reply {
+        assert_eq!(input.trigger(), Trigger::Speech);
+        Reply::new("I will book that for you right now, one moment.").with_action(Action::new(
+            "test_book",
+            [("count", 1)].into_iter().collect(),
+        ))
+    }
+}
+
+#[test]
+fn announced_action_runs_after_a_hang_up_unless_the_caller_has_spoken_again() {
+    for (last_words, expected_count) in [(None, 1), (Some("no stop"), 0)] {
+        for has_takeover in [false, true] {
+            let mut session = Session::start_after_greeting();
+            session.host.stages.set_agent(BookingAgent);
+            session.inject_fault(has_plan, 1, Delivery::Drop);
+            session.say_sentence("book it");
+            session.wait_for_words("I will book");
+            last_words.inspect(|words| session.say_sentence(words));
+            let host = &mut session.host;
+            (host.call).handle_close(CloseReason::CallerHungUp, &mut host.context);
+            host.run_until(host.context.now);
+            if has_takeover {
+                host.take_over(true, true);
+            }
+            host.run_until(host.context.now + Duration::from_secs(12));
+            assert!(host.close_reason.is_some());
+            assert_eq!(host.stages.test_requests.len(), expected_count);
+        }
+    }
 }

@@ -21,9 +21,10 @@ fn key_on_hold_enters_no_turn() {
 }
 
 #[test]
-#[should_panic(expected = "the word has no transcript")]
-fn known_issue_speech_while_a_transfer_rings_is_transcribed() {
+fn speech_while_a_transfer_rings_is_transcribed() {
     let mut session = Session::start_after_greeting();
+    session.send_frame(ScriptFrame::Silence, 0, b'0');
+    session.wait_until(|session| !session.host.end_requests.is_empty());
     for position in 0..18 {
         let word = CallerWordFrame {
             text: WordText::new("hurry"),
@@ -40,6 +41,12 @@ fn known_issue_speech_while_a_transfer_rings_is_transcribed() {
             .any(|kind| matches!(kind, Kind::UtteranceFinalized(_) | Kind::LateTranscript(_))),
         "the word has no transcript"
     );
+    let host = &mut session.host;
+    host.call.handle_transfer_failure(&mut host.context);
+    session.listen_to_reply();
+    assert_eq!(session.list_turns().len(), 1);
+    session.take_turn("hello");
+    assert_eq!(session.get_last_turn().input.transcript, "hello");
 }
 
 #[test]

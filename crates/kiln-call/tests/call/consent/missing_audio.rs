@@ -305,6 +305,27 @@ fn loss_in_both_directions_that_hides_the_amount_repeats_the_request() {
 }
 
 #[test]
+fn loss_at_the_end_of_the_terms_voids_a_key() {
+    for delay_ms in (0..700).step_by(20) {
+        let mut session = start_call();
+        session.send_frames(Silence, CallerFrame::LOST, 60);
+        session.send_silence(3_000);
+        session.say_sentence("payout");
+        session.wait_for_words("2400");
+        session.send_silence(delay_ms);
+        // The last 100 ms of the agent's audio may still be in transit.
+        let loss_start = session.get_time() - Duration::from_millis(100);
+        session.send_frames(Silence, CallerFrame::LOST, 80);
+        session.send_silence(1_200);
+        let overlaps_terms = session.get_heard_text(loss_start).contains("pounds.");
+        session.send_frame(Silence, 0, b'1');
+        let is_paid = session.settle_call() == [Succeeded];
+        assert!(!(is_paid && overlaps_terms), "{delay_ms} ms");
+        assert!(is_paid || delay_ms < 680);
+    }
+}
+
+#[test]
 fn carrier_hold_repeats_the_request_once_the_terms_have_begun() {
     for (last_words, expected_count) in
         [("stay", 1), ("offer is", 2), ("approve?", 2), ("Paying", 2)]
@@ -351,6 +372,34 @@ fn key_that_confirms_no_silence_is_followed_by_a_spoken_question() {
         session.send_silence(200);
         session.send_frames(Silence, CallerFrame::SUPPRESSED, 2_000);
         assert_eq!(session.close_call(CloseReason::CallerHungUp), [expected]);
+    }
+}
+
+#[test]
+fn refusal_with_a_long_gap_is_followed_by_one_request_for_the_lost_words() {
+    for (start_session, words) in [
+        (start_after_request as fn() -> Session, "no"),
+        (start_call, "cancellation"),
+    ] {
+        for (loss_ms, expected_count) in [(300, 0), (900, 1)] {
+            for has_takeover in [false, true] {
+                let mut session = start_session();
+                let start = session.get_time();
+                session.say_sentence(words);
+                session.send_frames(Silence, CallerFrame::LOST, loss_ms);
+                session.wait_for_words("That is cancelled.");
+                if has_takeover {
+                    session.host.take_over(true, false);
+                }
+                session.wait_for_words("still there?");
+                let text = session.get_heard_text(start);
+                assert_eq!(
+                    text.matches("say that again?").count(),
+                    expected_count,
+                    "{text}"
+                );
+            }
+        }
     }
 }
 
