@@ -32,8 +32,8 @@ The starved workloads have their first CPU shares again. The test of a frame's l
 instead of 750, and a new test fails a gateway just after its spares start.
 
 The log's model checks after every step that each possible quorum has the acknowledged entries, so a loss shows without a second term. CI therefore also searches
-one term with two restarts (1,409,763 states), and that search finds the three rejected designs that tests could only replay. It also searches three terms without a restart.
-Three terms with one restart were stopped after 160 million states without a violation.
+one term with two restarts (1,409,763 states), and that search finds the three rejected designs that tests could only replay. It also searches three terms with one restart (181,492,904 states, 34 CPU minutes),
+which became possible by clearing the state that nothing reads after the last restart.
 
 The ownership model's "depth 8" checked only 6 steps, because Stateright counts the initial state and skips the last level. Its queue of whole
 states took 4.7 GB for 7 steps. A search that replays each state's actions now checks the 10 steps that "depth 12" had, from all five initial states.

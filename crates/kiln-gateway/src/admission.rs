@@ -171,10 +171,11 @@ mod tests {
         let mut admission = Admission::new(&Settings::default());
         for _ in 0..20 {
             let machine = MachineSample {
-                core_count: 1,
+                core_count: 1.0,
                 idle_core_count: 0.12,
                 process_core_count: 0.11,
                 node_count: 6,
+                quota: None,
             };
             admission
                 .cpu

@@ -9,6 +9,7 @@ use std::time::Duration;
 pub const ESTIMATE_INTERVAL: Duration = Duration::from_millis(250);
 /// An estimate averages this many samples, which covers the cycle of a replica's uploads.
 pub(crate) const SAMPLE_COUNT: usize = 12;
+const SAMPLES_PER_SECOND: usize = 4;
 /// Below this, fixed costs dominate and an extrapolation would be far too low.
 const MIN_SATURATION: f64 = 0.5;
 /// A limit that was exceeded rises with the square of the time since, and doubles in this time.
@@ -23,11 +24,28 @@ pub struct LimitEstimator {
     /// The calls and the saturation, newest first.
     samples: [(f64, f64); SAMPLE_COUNT],
     limit: Option<u32>,
-    /// The limit when the calls last exceeded it, and the time since.
+    /// The limit when the calls last reached it, and the time since.
     last_excess: Option<(f64, Duration)>,
+    has_peak_hold: bool,
 }
 
 impl LimitEstimator {
+    /// Creates an estimator whose limit, once reached, rises only as far as peaks that recur every second
+    /// allow. Other programs must not affect its samples, or their noise would hold the limit down.
+    pub(crate) fn with_peak_hold() -> Self {
+        Self {
+            has_peak_hold: true,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the highest saturation that each second of the samples has reached.
+    fn find_recurring_peak(&self) -> f64 {
+        (self.samples.chunks(SAMPLES_PER_SECOND))
+            .map(|samples| samples.iter().map(|sample| sample.1).fold(0.0, f64::max))
+            .fold(f64::INFINITY, f64::min)
+    }
+
     /// Records the `saturation` of a resource that serves `call_count` calls, every [`ESTIMATE_INTERVAL`].
     pub fn record_sample(&mut self, call_count: f64, saturation: f64) {
         self.samples.rotate_right(1);
@@ -38,13 +56,20 @@ impl LimitEstimator {
         ]
         .map(|values| values.iter().sum::<f64>() / SAMPLE_COUNT as f64);
         let capacity = mean_call_count / mean_saturation;
-        if mean_saturation > 1.0 && capacity > f64::from(MIN_NODE_LIMIT) {
+        let peak = self.find_recurring_peak();
+        let is_held = self.has_peak_hold && peak >= MIN_SATURATION;
+        let is_reached = mean_saturation > 1.0 || (is_held && peak >= 1.0);
+        if is_reached && capacity > f64::from(MIN_NODE_LIMIT) {
             self.last_excess = Some((capacity, Duration::ZERO));
         }
         (self.last_excess).take_if(|(_, age)| *age > 2 * RECOVERY_DURATION);
         let ceiling = self.last_excess.as_mut().map(|(limit, age)| {
-            *age += ESTIMATE_INTERVAL;
-            *limit * (1.0 + age.div_duration_f64(RECOVERY_DURATION).powi(2))
+            let compute_ceiling =
+                |age: Duration| *limit * (1.0 + age.div_duration_f64(RECOVERY_DURATION).powi(2));
+            if !is_held || compute_ceiling(*age) <= mean_call_count / peak {
+                *age += ESTIMATE_INTERVAL;
+            }
+            compute_ceiling(*age)
         });
         let estimate = (mean_saturation >= MIN_SATURATION).then_some(capacity);
         self.limit = estimate

@@ -20,6 +20,8 @@ const MAX_SHARED_UTILIZATION: f64 = 0.85;
 const MIN_AVAILABLE_SHARE: f64 = 0.2;
 /// The nodes of one role on a machine share the minimum limits of at most this many.
 const MAX_MIN_LIMIT_COUNT: u32 = 3;
+/// With fewer calls, even a node's own CPU time is mostly the fixed cost of its passes.
+const MIN_THREAD_LIMIT: u32 = 16;
 /// Above these values of [`LoopSample::utilization`], moving calls to a loop or leaving them there harms them.
 const BUSY_UTILIZATION: f64 = 0.7;
 const SATURATED_UTILIZATION: f64 = 0.85;
@@ -53,18 +55,42 @@ impl LoopSample {
 #[derive(Clone, Copy, Debug)]
 pub struct MachineSample {
     /// The number of those cores.
-    pub core_count: u32,
+    pub core_count: f64,
     /// The mean number that were idle or ran processes of low priority.
     pub idle_core_count: f64,
     /// The mean number that ran this process's threads.
     pub process_core_count: f64,
     /// The nodes of the same role on the machine, including this one.
     pub node_count: u32,
+    /// The CPU quota that applies to this process, if any.
+    pub quota: Option<QuotaSample>,
+}
+
+/// The use of a control group's CPU quota. The kernel freezes a group that exhausts it, without earlier delays.
+#[derive(Clone, Copy, Debug)]
+pub struct QuotaSample {
+    /// The quota, in cores.
+    pub core_count: f64,
+    /// The mean number of cores that ran the group's processes.
+    pub used_core_count: f64,
 }
 
 impl MachineSample {
+    /// Returns the quota as a machine of that size, which runs only the control group.
+    pub fn build_quota_machine(self) -> Option<Self> {
+        let quota = self
+            .quota
+            .filter(|quota| quota.core_count < self.core_count)?;
+        Some(Self {
+            core_count: quota.core_count,
+            idle_core_count: (quota.core_count - quota.used_core_count).max(0.0),
+            quota: None,
+            ..self
+        })
+    }
+
     fn count_busy_cores(self) -> f64 {
-        (f64::from(self.core_count) - self.idle_core_count).max(self.process_core_count)
+        (self.core_count - self.idle_core_count).max(self.process_core_count)
     }
 
     /// The role's other nodes are assumed to be like this one, unless they must be on other cores.
@@ -74,8 +100,7 @@ impl MachineSample {
 
     fn count_available_cores(self, pass_saturation: f64) -> f64 {
         let assumed_share = MIN_AVAILABLE_SHARE * (1.0 - pass_saturation);
-        (self.count_role_cores() + self.idle_core_count)
-            .max(assumed_share * f64::from(self.core_count))
+        (self.count_role_cores() + self.idle_core_count).max(assumed_share * self.core_count)
     }
 }
 
@@ -92,19 +117,77 @@ pub struct CpuPlan {
     pub reserved_core_count: f64,
 }
 
+/// The calls that fit on a node's cores, or in its quota.
+#[derive(Clone, Debug)]
+struct CoreLimit {
+    estimator: LimitEstimator,
+    min_limit: u32,
+    /// The load beside the role when calls were last too few to cause it, or the lowest since.
+    foreign_core_count: f64,
+    other_role_share: f64,
+}
+
+impl CoreLimit {
+    fn new() -> Self {
+        Self {
+            estimator: Default::default(),
+            min_limit: MIN_NODE_LIMIT,
+            foreign_core_count: 0.0,
+            other_role_share: 0.0,
+        }
+    }
+
+    fn measure_core_saturation(
+        &mut self,
+        plan: CpuPlan,
+        call_count: usize,
+        event_loop: LoopSample,
+        pass_saturation: f64,
+        sample: MachineSample,
+    ) -> f64 {
+        self.min_limit = (MAX_MIN_LIMIT_COUNT * MIN_NODE_LIMIT)
+            .div_ceil(sample.node_count.max(MAX_MIN_LIMIT_COUNT));
+        let role_count = sample.count_role_cores();
+        let other_count = sample.count_busy_cores() - role_count;
+        if call_count <= MIN_NODE_LIMIT as usize / 2 || other_count < self.foreign_core_count {
+            self.foreign_core_count = other_count;
+        }
+        // More calls also take idle time through the other roles on the machine.
+        let other_role_count =
+            (other_count - self.foreign_core_count).min((ROLE_COUNT - 1.0) * role_count);
+        self.other_role_share =
+            other_role_count / (other_role_count + role_count).max(f64::MIN_POSITIVE);
+        let reserved_count =
+            (event_loop.run_share + plan.reserved_core_count - sample.process_core_count).max(0.0)
+                * f64::from(sample.node_count);
+        let available_count = sample
+            .count_available_cores(pass_saturation)
+            .max(reserved_count)
+            .max(f64::MIN_POSITIVE);
+        let role_utilization = (role_count + reserved_count) / available_count;
+        let shared_utilization =
+            (role_count + other_role_count) / (available_count + other_role_count);
+        (role_utilization / plan.core_utilization).max(shared_utilization / MAX_SHARED_UTILIZATION)
+    }
+
+    fn get_limit(&self) -> u32 {
+        self.estimator.get_limit().max(self.min_limit)
+    }
+}
+
 /// The calls that a gateway, controller or log replica has CPU for.
 #[derive(Clone, Debug)]
 pub struct CpuLimit {
     plan: CpuPlan,
+    /// The node's own CPU time, as a share of one core and of its quota.
     thread: LimitEstimator,
-    /// Covers CPU quotas, steal and other programs.
+    /// That time was within the plan when the node last had no calls, so an excess is due to calls.
+    is_idle_load_low: bool,
+    /// Covers steal and other programs.
     passes: LimitEstimator,
     /// Thousands of nearly idle loops can fill a machine, and none of them is late until it is full.
-    cores: LimitEstimator,
-    min_core_limit: u32,
-    /// The load beside the role when calls were last too few to cause it, or the lowest since.
-    foreign_core_count: f64,
-    other_role_share: f64,
+    cores: CoreLimit,
+    quota: CoreLimit,
     /// Newest first.
     utilizations: [f64; SAMPLE_COUNT],
 }
@@ -114,12 +197,11 @@ impl CpuLimit {
     pub fn new(plan: CpuPlan) -> Self {
         Self {
             plan,
-            thread: Default::default(),
+            thread: LimitEstimator::with_peak_hold(),
+            is_idle_load_low: false,
             passes: Default::default(),
-            cores: Default::default(),
-            min_core_limit: MIN_NODE_LIMIT,
-            foreign_core_count: 0.0,
-            other_role_share: 0.0,
+            cores: CoreLimit::new(),
+            quota: CoreLimit::new(),
             utilizations: Default::default(),
         }
     }
@@ -135,67 +217,50 @@ impl CpuLimit {
         self.utilizations[0] = event_loop.utilization;
         let pass_saturation = event_loop.compute_pass_utilization()
             / compute_batch_utilization(self.plan.pass_duration, FIXED_PASS_DURATION);
-        let core_saturation = machine.map_or(0.0, |sample| {
-            self.measure_core_saturation(call_count, event_loop, pass_saturation, sample)
-        });
-        for (estimator, saturation) in [
-            (&mut self.thread, event_loop.run_share / self.plan.run_share),
-            (&mut self.passes, pass_saturation),
-            (&mut self.cores, core_saturation),
-        ] {
-            estimator.record_sample(call_count as f64, saturation);
+        self.passes
+            .record_sample(call_count as f64, pass_saturation);
+        let quota = machine.and_then(MachineSample::build_quota_machine);
+        for (limit, sample) in [(&mut self.cores, machine), (&mut self.quota, quota)] {
+            let saturation = sample.map_or(0.0, |sample| {
+                limit.measure_core_saturation(
+                    self.plan,
+                    call_count,
+                    event_loop,
+                    pass_saturation,
+                    sample,
+                )
+            });
+            limit.estimator.record_sample(call_count as f64, saturation);
         }
-    }
-
-    fn measure_core_saturation(
-        &mut self,
-        call_count: usize,
-        event_loop: LoopSample,
-        pass_saturation: f64,
-        sample: MachineSample,
-    ) -> f64 {
-        self.min_core_limit = (MAX_MIN_LIMIT_COUNT * MIN_NODE_LIMIT)
-            .div_ceil(sample.node_count.max(MAX_MIN_LIMIT_COUNT));
-        let role_count = sample.count_role_cores();
-        let other_count = sample.count_busy_cores() - role_count;
-        if call_count <= MIN_NODE_LIMIT as usize / 2 || other_count < self.foreign_core_count {
-            self.foreign_core_count = other_count;
+        let quota_share = quota.map_or(0.0, |quota| quota.count_role_cores() / quota.core_count);
+        let thread_saturation = (event_loop.run_share / self.plan.run_share)
+            .max(quota_share / self.plan.core_utilization);
+        self.thread
+            .record_sample(call_count as f64, thread_saturation);
+        if call_count == 0 {
+            self.is_idle_load_low = thread_saturation < 1.0;
         }
-        // More calls also take idle time through the other roles on the machine.
-        let other_role_count =
-            (other_count - self.foreign_core_count).min((ROLE_COUNT - 1.0) * role_count);
-        self.other_role_share =
-            other_role_count / (other_role_count + role_count).max(f64::MIN_POSITIVE);
-        let reserved_count = (event_loop.run_share + self.plan.reserved_core_count
-            - sample.process_core_count)
-            .max(0.0)
-            * f64::from(sample.node_count);
-        let available_count = sample
-            .count_available_cores(pass_saturation)
-            .max(reserved_count)
-            .max(f64::MIN_POSITIVE);
-        let role_utilization = (role_count + reserved_count) / available_count;
-        let shared_utilization =
-            (role_count + other_role_count) / (available_count + other_role_count);
-        (role_utilization / self.plan.core_utilization)
-            .max(shared_utilization / MAX_SHARED_UTILIZATION)
     }
 
     /// Returns the number of calls that the node may have, or `u32::MAX` while that is far off.
     pub fn get_limit(&self) -> u32 {
         (self.passes.get_limit().max(MIN_NODE_LIMIT))
-            .min(self.cores.get_limit().max(self.min_core_limit))
+            .min(self.cores.get_limit())
+            .min(self.quota.get_limit())
             .min(self.get_thread_limit())
     }
 
     /// Returns the share of the calls' load on this node's cores that is in other roles.
     pub fn get_other_role_share(&self) -> f64 {
-        self.other_role_share
+        self.cores.other_role_share.max(self.quota.other_role_share)
     }
 
-    /// Returns the limit by the event loop's CPU time alone, which other processes do not disturb.
+    /// Returns the limit by the node's own CPU time, which other processes do not disturb.
     pub fn get_thread_limit(&self) -> u32 {
-        self.thread.get_limit().max(MIN_NODE_LIMIT)
+        self.thread.get_limit().max(match self.is_idle_load_low {
+            true => MIN_THREAD_LIMIT,
+            false => MIN_NODE_LIMIT,
+        })
     }
 
     /// Returns the event loop's latest [`LoopSample::utilization`].

@@ -14,6 +14,6 @@ mod results;
 pub use capacity::{
     DelayMeter, ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT, compute_batch_utilization,
 };
-pub use cpu::{CpuLimit, CpuPlan, LoopMeter, LoopSample, MachineSample};
+pub use cpu::{CpuLimit, CpuPlan, LoopMeter, LoopSample, MachineSample, QuotaSample};
 pub use monitor::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, MAX_LINK_DELAY};
 pub use placement::{Candidate, LOAD_MARGIN, Load, Purpose, place_call};

@@ -10,6 +10,7 @@ use procfs::{CurrentSI, KernelStats};
 use rustix::process::getpriority_process;
 use rustix::thread::sched_getaffinity;
 
+use crate::cpu_quota::QuotaSampler;
 use crate::read_cpu_us;
 
 /// Takes the [`MachineSample`]s for admission.
@@ -21,6 +22,7 @@ pub struct CpuSampler {
     idle_times: Vec<Duration>,
     has_warned: bool,
     node_count: u32,
+    quota: QuotaSampler,
 }
 
 /// Returns each core's total time idle or in processes with a positive nice value. The latter count
@@ -72,22 +74,23 @@ impl CpuSampler {
         self.idle_times = read_idle_times()?;
         let previous_cpu_us = std::mem::replace(&mut self.process_cpu_us, read_cpu_us());
         let mut sample = MachineSample {
-            core_count: 0,
+            core_count: 0.0,
             idle_core_count: 0.0,
             process_core_count: Duration::from_micros(
                 self.process_cpu_us.saturating_sub(previous_cpu_us),
             )
             .div_duration_f64(interval),
             node_count: self.node_count.max(1),
+            quota: self.quota.read_sample(interval),
         };
         for (index, (total, previous)) in self.idle_times.iter().zip(previous_times).enumerate() {
             if affinity.is_set(index) {
-                sample.core_count += 1;
+                sample.core_count += 1.0;
                 sample.idle_core_count += total.saturating_sub(previous).div_duration_f64(interval);
             }
         }
         // A container may number the cores in `/proc/stat` differently from the affinity mask.
-        Ok((sample.core_count > 0).then_some(sample))
+        Ok((sample.core_count > 0.0).then_some(sample))
     }
 }
 

@@ -21,6 +21,7 @@
 
 mod blocking;
 mod connection;
+mod cpu_quota;
 mod cpu_sampler;
 mod directory;
 mod error;

@@ -160,14 +160,19 @@ impl Admission {
         }
     }
 
+    fn estimate_machine_capacity(&self, sample: MachineSample) -> f64 {
+        let cores_per_call = ((sample.core_count - sample.idle_core_count).max(0.0)
+            / f64::from(self.reservations.count))
+        .min(self.settings.cores_per_new_call * f64::from(sample.node_count));
+        self.settings.planned_utilization * sample.core_count / cores_per_call
+    }
+
     pub fn record_cpu_sample(&mut self, event_loop: LoopSample, machine: Option<MachineSample>) {
         let machine = machine.filter(|_| self.settings.cores_per_new_call > 0.0);
         if let Some(sample) = machine {
-            let core_count = f64::from(sample.core_count);
-            let cores_per_call = ((core_count - sample.idle_core_count).max(0.0)
-                / f64::from(self.reservations.count))
-            .min(self.settings.cores_per_new_call * f64::from(sample.node_count));
-            self.machine_capacity = self.settings.planned_utilization * core_count / cores_per_call;
+            self.machine_capacity = (std::iter::once(sample).chain(sample.build_quota_machine()))
+                .map(|sample| self.estimate_machine_capacity(sample))
+                .fold(f64::INFINITY, f64::min);
         }
         // Close to the rating, the rating itself bounds the load that has yet to appear.
         let call_count = f64::from(self.reservations.count);

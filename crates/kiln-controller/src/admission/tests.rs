@@ -83,10 +83,11 @@ impl Fixture {
             ..Default::default()
         };
         let machine = self.machine.map(|(capacity, other_share)| MachineSample {
-            core_count: 32,
+            core_count: 32.0,
             idle_core_count: 32.0 * (1.0 - other_share - call_count / capacity).max(0.0),
             process_core_count: 32.0 / 9.0 * call_count / capacity,
             node_count: 3,
+            quota: None,
         });
         admission.record_cpu_sample(event_loop, machine);
         admission.record_pool_samples(&samples, self.now);

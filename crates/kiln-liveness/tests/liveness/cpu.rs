@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use kiln_liveness::{CpuLimit, CpuPlan, LoopMeter, LoopSample, MIN_NODE_LIMIT, MachineSample};
+use kiln_liveness::{
+    CpuLimit, CpuPlan, LoopMeter, LoopSample, MIN_NODE_LIMIT, MachineSample, QuotaSample,
+};
 use kiln_protocol::Timestamp;
 
 const PLAN: CpuPlan = CpuPlan {
@@ -37,10 +39,11 @@ fn fill_cores(core_count: u32, other_core_count: f64, sharing_count: f64) -> usi
         let process_core_count = FIXED_CORE_COUNT + CORES_PER_CALL * call_count;
         let busy_core_count = other_core_count + sharing_count * process_core_count;
         let sample = MachineSample {
-            core_count,
+            core_count: core_count.into(),
             idle_core_count: (f64::from(core_count) - busy_core_count).max(0.0),
             process_core_count,
             node_count: 6,
+            quota: None,
         };
         (LoopSample::default(), Some(sample))
     })
@@ -70,10 +73,11 @@ fn late_nodes_on_a_small_share_of_a_core_keep_their_headroom() {
             ..Default::default()
         };
         let sample = MachineSample {
-            core_count: 1,
+            core_count: 1.0,
             idle_core_count: (1.0 - utilization) * available_core_count,
             process_core_count: utilization * available_core_count / 6.0,
             node_count: 6,
+            quota: None,
         };
         (event_loop, Some(sample))
     });
@@ -185,8 +189,7 @@ fn limit_returns_to_the_served_calls_soon_after_a_short_loss_of_cpu() {
 }
 
 #[test]
-#[should_panic(expected = "call_count 1400")]
-fn known_issue_limit_barely_rises_while_busy_samples_recur() {
+fn limit_barely_rises_while_busy_samples_recur() {
     let mut limit = CpuLimit::new(MEDIA_PLAN);
     record_run_shares(&mut limit, 800, &[0.7; 12]);
     let call_count = record_run_shares(&mut limit, 800, &[0.6, 0.3, 0.3, 0.4].repeat(20));
@@ -216,8 +219,7 @@ fn baseline_utilization_is_not_charged_to_calls_but_counts_toward_the_target() {
 }
 
 #[test]
-#[should_panic(expected = "more calls are admitted than fit")]
-fn known_issue_node_with_cpu_for_fewer_calls_than_the_minimum_limit_refuses_the_rest() {
+fn node_with_cpu_for_fewer_calls_than_the_minimum_limit_refuses_the_rest() {
     let call_count = offer_ramp(1, |call_count| {
         let sample = LoopSample {
             run_share: call_count / 40.0,
@@ -226,4 +228,41 @@ fn known_issue_node_with_cpu_for_fewer_calls_than_the_minimum_limit_refuses_the_
         (sample, None)
     });
     assert!(call_count <= 40, "more calls are admitted than fit");
+}
+
+#[test]
+fn limit_rises_again_once_the_busy_samples_end() {
+    let mut limit = CpuLimit::new(MEDIA_PLAN);
+    record_run_shares(&mut limit, 800, &[0.8; 12]);
+    assert!(record_run_shares(&mut limit, 800, &[0.6, 0.3, 0.3, 0.4].repeat(300)) < 950);
+    assert!(record_run_shares(&mut limit, 800, &[0.4; 40]) >= 1400);
+}
+
+/// Returns the calls of one of three nodes on an idle machine, which share a quota with other programs.
+fn fill_quota(core_count: f64, other_core_count: f64) -> usize {
+    offer_calls(|call_count| {
+        let process_core_count = CORES_PER_CALL * call_count;
+        let used_core_count = core_count.min(other_core_count + 3.0 * process_core_count);
+        let sample = MachineSample {
+            core_count: 64.0,
+            idle_core_count: 64.0 - used_core_count,
+            process_core_count,
+            node_count: 3,
+            quota: Some(QuotaSample {
+                core_count,
+                used_core_count,
+            }),
+        };
+        (LoopSample::default(), Some(sample))
+    })
+}
+
+#[test]
+fn cpu_quota_limits_the_calls_before_the_kernel_throttles_them() {
+    assert!((265..=268).contains(&fill_quota(0.5, 0.0)));
+}
+
+#[test]
+fn other_programs_in_a_large_quota_refuse_no_call_that_fits() {
+    assert_eq!(fill_quota(16.0, 16.0), OFFERED_CALL_COUNT);
 }
