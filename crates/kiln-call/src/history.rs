@@ -383,11 +383,11 @@ impl History {
         self.lacks_plan && self.last_step.step == 0
     }
 
-    /// Returns the transcript of the caller's last turn if that is committed without a plan.
-    pub fn get_unplanned_transcript(&self) -> &str {
+    /// Returns the input of the caller's last turn if that is committed without a plan.
+    pub fn get_unplanned_input(&self) -> Option<&StepInput> {
         (self.revocable_turn.as_ref())
             .filter(|_| self.has_unplanned_turn())
-            .map_or("", |(input, _)| &input.transcript)
+            .map(|(input, _)| input)
     }
 
     /// Returns whether `results` has one that starts a step by itself.

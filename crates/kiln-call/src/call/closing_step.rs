@@ -124,7 +124,14 @@ impl Call {
         });
         let open_words = open_words.iter().map(|(word, _)| word.text.as_str());
         let refusal_words = self.consents.speech.refusal_text.split_whitespace();
-        let unplanned_words = self.history.get_unplanned_transcript().split_whitespace();
+        let unplanned = self.history.get_unplanned_input();
+        if let Some(turn) = unplanned {
+            // If it continued a turn, the last plan's state already has some of its words.
+            (input.state, input.state_version) = (turn.state.clone(), turn.state_version);
+            input.results.splice(..0, turn.results.iter().cloned());
+        }
+        let unplanned_words =
+            (unplanned.iter()).flat_map(|turn| turn.transcript.split_whitespace());
         input.transcript =
             Vec::from_iter(refusal_words.chain(unplanned_words).chain(open_words)).join(" ");
         // The line's end may have cut the turn short.

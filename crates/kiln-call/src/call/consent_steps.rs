@@ -165,6 +165,20 @@ impl Call {
         Some((consent, consent.script.as_ref()?))
     }
 
+    /// Returns the sentences before the last request that have not played in full. They may say what it is about.
+    fn find_unheard_preface(&self, script: &Script) -> Option<String> {
+        let reply = self.history.replies.last()?;
+        let request = [Template::Instruction, Template::Terms].map(|part| script.render(part));
+        let (preface, _) = reply.text.rsplit_once(&request.join(" "))?;
+        let words = Vec::from_iter(preface.split_whitespace());
+        let heard_count = reply.count_heard_words(self.playout.played) as usize;
+        (heard_count < words.len()).then(|| {
+            let last_end =
+                (words[..heard_count].iter()).rposition(|word| word.ends_with(['.', '?', '!']));
+            words[last_end.map_or(0, |index| index + 1)..].join(" ")
+        })
+    }
+
     fn build_repetition(
         &self,
         consent: &PendingConsent,
@@ -192,6 +206,11 @@ impl Call {
             return TemplateReply::without_terms(consent.id, script);
         }
         let mut reply = TemplateReply::new(consent.id, script, kind, invites_key);
+        if kind == ConsentStepKind::Request
+            && let Some(preface) = self.find_unheard_preface(script)
+        {
+            reply.prepend_sentence(&preface);
+        }
         // Only the announcement commits an answer without a new request.
         let is_announced = consent.evidence.get_turns().len()
             > usize::from(consent.evidence.get_open_turn().is_some());

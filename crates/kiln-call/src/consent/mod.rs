@@ -338,6 +338,9 @@ impl Consents {
                 .iter_mut()
                 .find(|consent| consent.id == step.id)
         });
+        if (consent.as_ref()).is_some_and(|consent| consent.is_key_voided_by_line()) {
+            self.speech.discount_request();
+        }
         self.speech.add_step(
             step,
             consent

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_consent::sequence::{self, Admission, Obstacle};
-use kiln_consent::{Evidence, PhraseClass, Script, Template};
+use kiln_consent::{Defect, Evidence, PhraseClass, Script, Template, Verdict, decide};
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
 use kiln_protocol::record::{
     ActionReleased, ConsentStepKind, Record, ResultStored, SequenceRead, record::Kind,
@@ -125,6 +125,12 @@ impl PendingConsent {
     /// Returns whether the caller approved, even if the evidence of that had a defect.
     pub fn may_be_approved(&self) -> bool {
         self.was_approved || self.evidence.has_earlier_approval()
+    }
+
+    /// Returns whether the caller has pressed the key, and only missing audio voids that.
+    pub fn is_key_voided_by_line(&self) -> bool {
+        (self.evidence.get_turns().first()).is_some_and(|answer| !answer.keys.is_empty())
+            && decide(&self.evidence, 0, 0) == Verdict::Unclear(Defect::MissingAudio)
     }
 
     /// Returns whether any turn since the request, even the open one, is a refusal.

@@ -102,7 +102,8 @@ pub(crate) struct Speech {
     /// The business key of the last request, and its requests since the last decision.
     requested_key: String,
     request_count: u32,
-    /// The requests that `request_count` omits, because a turn for the agent came before their terms.
+    /// The requests that `request_count` omits, because a turn for the agent came before their terms,
+    /// or the hold after their key was not heard in full.
     unheard_request_count: u32,
     /// The outcome that precedes the agent's last reply.
     pub outcome_text: String,
@@ -121,10 +122,8 @@ impl Speech {
             && self
                 .get_next_mark()
                 .is_some_and(|pending| pending.mark == ConsentMark::Terms)
-            && self.unheard_request_count < MAX_REQUEST_COUNT
         {
-            self.unheard_request_count += 1;
-            self.request_count = self.request_count.saturating_sub(1);
+            self.discount_request();
         }
         self.marks.clear();
         self.logged_mark_count = 0;
@@ -158,6 +157,14 @@ impl Speech {
                 .marks
                 .push(build_mark(ConsentMark::Announcement, word_count)),
             ConsentStepKind::Acknowledgement | ConsentStepKind::Transfer => {}
+        }
+    }
+
+    /// Takes the last request off the count towards the transfer, a limited number of times.
+    pub fn discount_request(&mut self) {
+        if self.unheard_request_count < MAX_REQUEST_COUNT {
+            self.unheard_request_count += 1;
+            self.request_count = self.request_count.saturating_sub(1);
         }
     }
 

@@ -148,3 +148,24 @@ fn announced_action_runs_after_a_hang_up_unless_the_caller_has_spoken_again() {
         }
     }
 }
+
+#[test]
+fn hang_up_after_a_continued_turn_applies_its_first_part_once() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("the wall fell");
+    session.wait_for_agent();
+    let first_state = session.get_last_turn().plan.next_state.clone();
+    session.inject_fault(has_plan, u32::MAX, Delivery::Drop);
+    session.say_sentence("down yesterday");
+    session.wait_for_agent();
+    session.inject_fault(has_plan, 0, Delivery::Drop);
+    session.finish_call();
+    let abandoned = session.get_last_turn();
+    assert!(abandoned.is_abandoned() && abandoned.continues_previous_turn());
+    assert_ne!(abandoned.input.state, first_state);
+    let closing_state = session.iter_records().find_map(|kind| match kind {
+        record::Kind::StepCommitted(step) if step.input.is_closing() => Some(&step.input.state),
+        _ => None,
+    });
+    assert_eq!(closing_state, Some(&abandoned.input.state));
+}

@@ -282,3 +282,34 @@ fn caller_who_needs_longer_than_the_reprompt_delay_can_answer_the_repetition() {
     session.say_sentence("yes");
     assert_eq!(session.settle_call(), [ActionStatus::Succeeded]);
 }
+
+#[test]
+fn repeated_request_starts_with_the_unheard_sentences_of_the_reply() {
+    for (last_words, expected_preface) in [
+        (
+            &["Your"][..],
+            "Your claim is open. You reported a burst pipe. ",
+        ),
+        (&["reported"], "You reported a burst pipe. "),
+        (&["Your", "reported"], "You reported a burst pipe. "),
+        (&["stay"], ""),
+    ] {
+        for has_takeover in [false, true] {
+            let mut session = start_call();
+            session.say_sentence("old claim");
+            for word in last_words {
+                session.wait_for_words(word);
+                session.say_sentence("okay");
+            }
+            if has_takeover {
+                session.host.take_over(true, false);
+            }
+            assert_eq!(
+                session.listen_to_reply(),
+                format!("{expected_preface}{REQUEST}")
+            );
+            session.say_sentence("yes");
+            assert_eq!(session.settle_call(), [ActionStatus::Succeeded]);
+        }
+    }
+}

@@ -483,6 +483,24 @@ fn silence_or_a_playout_loss_after_the_repeated_question_repeats_the_terms() {
     }
 }
 
+#[test]
+fn up_to_eight_approvals_that_the_line_voids_do_not_count_towards_the_transfer() {
+    for (loss_count, expected) in [(15, SHORT_REQUEST), (16, "transferring you")] {
+        let mut session = start_after_key_request();
+        for count in 1..=loss_count {
+            session.send_frame(Silence, 0, b'1');
+            session.send_silence(1_000);
+            session.send_frames(Silence, CallerFrame::LOST, 100);
+            session.wait_for_words(if count < loss_count {
+                SHORT_REQUEST
+            } else {
+                expected
+            });
+        }
+        assert!(!session.is_payout_released());
+    }
+}
+
 /// Each loss could hide a withdrawal, so no hold completes.
 #[test]
 #[should_panic(expected = "the approval was not paid")]

@@ -56,6 +56,8 @@ impl Agent for PayoutAgent {
             "payout" | "please confirm the amount" => {
                 Reply::new("").request_consent(payout, consent)
             }
+            "old claim" => Reply::new("Your claim is open. You reported a burst pipe.")
+                .request_consent(payout, consent),
             "cancellation" | "hello cancellation" => {
                 Reply::new("One moment.").cancel_action(payout, consent)
             }
