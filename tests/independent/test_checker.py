@@ -139,7 +139,7 @@ def lose_call_on_slow_links(history: History, call: Call) -> None:
 def drop_frame_in_short_faults(history: History, call: Call) -> None:
     history.faults = [
         Fault(action, (call.streams[0].gateway,), 0, call.ended_us, injected_us=injected_us)
-        for action, injected_us in (("pause", 3_000_000), ("partition", 60_000_000))
+        for action, injected_us in (("pause", 60_000_000), ("partition", 60_000_000))
     ]
     del call.logged[5]
 

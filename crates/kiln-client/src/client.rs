@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kiln_liveness::LinkMonitor;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
 use kiln_protocol::ingest::{Close, GatewayReport, Open, TransferFailed, Uplink, client_control};
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::record::{CloseReason, LatePacket};
 use kiln_protocol::{Audio, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -176,6 +176,25 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Logs the carrier's dialog state. It is durable once a later frame is acknowledged.
     pub fn save_carrier_state(&mut self, now: Timestamp, handle: CallHandle, state: Bytes) {
         self.send_control(now, handle, client_control::Kind::CarrierState(state));
+    }
+
+    /// Logs μ-law `audio` that belongs in the frame with `sequence`, which was sent as lost. It is
+    /// durable once a later frame is acknowledged.
+    pub fn send_late_packet(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        sequence: u32,
+        audio: Bytes,
+    ) {
+        if let Some(source) = self.calls.get(handle.index()).and_then(|call| call.leg) {
+            let packet = LatePacket {
+                source: source.into(),
+                sequence,
+                audio,
+            };
+            self.send_control(now, handle, client_control::Kind::LatePacket(packet));
+        }
     }
 
     /// Tells the agent that the transfer it requested failed and the caller is still on the line.

@@ -310,6 +310,12 @@ impl Call {
         {
             self.notify_leg(LegEvent::ContinuityChanged(is_continuous));
         }
+        if let Media::Rtp(session, _) = &mut self.media
+            && self.role.serves_caller()
+            && let Some(sends_all_silence) = session.poll_suppression_change()
+        {
+            self.notify_leg(LegEvent::SuppressionChanged { sends_all_silence });
+        }
     }
 
     pub fn report_confirmed_source(&mut self) {
@@ -375,6 +381,16 @@ impl Call {
         let is_open = self.is_open();
         // A frame is logged with the playout position, so it must not predate the last agent frame.
         let received_at = now.max(context.latest_time);
+        let logs_late_packets = is_open && !self.is_redundant();
+        for (index, samples) in self
+            .timeline
+            .late_packets
+            .drain(..)
+            .filter(|_| logs_late_packets)
+        {
+            let sequence = self.sent_frame_count.saturating_add_signed(index);
+            (context.driver.client).send_late_packet(now, self.handle, sequence, samples.into());
+        }
         for mut frame in self.timeline.drain_frames() {
             if frame.is_speech || frame.keypad != 0 {
                 self.caller_silence = Duration::ZERO;

@@ -121,6 +121,10 @@ pub enum LegEvent {
     CopyChanged(bool),
     /// Whether the carrier now sends RTP during silence too, which the next owner needs to know.
     ContinuityChanged(bool),
+    /// Whether it has sent a long silence and never paused, so that any stop in speech is a stall.
+    SuppressionChanged {
+        sends_all_silence: bool,
+    },
     /// The next owner needs this too.
     SourceConfirmed(ConfirmedSource),
     /// No call has had input for a while. Send the carrier a request, if it is known to answer one.

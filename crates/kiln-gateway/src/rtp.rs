@@ -86,6 +86,8 @@ pub struct RtpParameters {
     pub(crate) is_adopted: bool,
     /// The carrier has sent packets during silence too.
     pub(crate) is_source_continuous: bool,
+    /// It has sent a long silence, and has never paused.
+    pub(crate) sends_all_silence: bool,
     pub(crate) confirmed_source: Option<ConfirmedSource>,
     /// Frames of silence fill the pauses in the agent's audio.
     pub(crate) sends_silence: bool,
@@ -102,6 +104,7 @@ impl RtpParameters {
             is_adopted,
             is_answer_pending: false,
             is_source_continuous: false,
+            sends_all_silence: false,
             confirmed_source: None,
             sends_silence: false,
         }

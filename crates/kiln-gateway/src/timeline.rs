@@ -52,6 +52,8 @@ pub(crate) struct Timeline {
     pub logs_input_on_hold: bool,
     /// This hold has logged audio, so its timer allows for jitter.
     has_audio_on_hold: bool,
+    /// The samples of each late packet, after the index of their frame relative to the first of `frames`.
+    pub late_packets: Vec<(i32, Vec<u8>)>,
 }
 
 impl Timeline {
@@ -71,6 +73,13 @@ impl Timeline {
         self.next_hold_frame_at =
             (self.next_hold_frame_at).map(|due_at| (due_at + duration).min(now + JITTER_ALLOWANCE));
         self.append_samples(samples);
+    }
+
+    /// Keeps `samples` that belong `age_sample_count` samples before the end, where a loss was logged.
+    pub fn push_late_packet(&mut self, age_sample_count: i64, samples: Vec<u8>) {
+        let end = (self.frames.len() * FRAME_BYTES + self.partial_samples.len()) as i64;
+        let index = (end - age_sample_count.max(0)).div_euclid(FRAME_BYTES as i64);
+        self.late_packets.push((index as i32, samples));
     }
 
     /// Appends silence until the next sample has index `offset` in its frame.

@@ -2,6 +2,7 @@
 
 mod actions;
 mod evidence;
+mod late_packets;
 mod playback;
 mod replies;
 mod timeline;
@@ -101,7 +102,9 @@ impl Admin {
             actions,
             damaged_objects,
             records: (records.into_iter())
-                .filter(|record| !matches!(record.kind, Some(Kind::LateFrames(_))))
+                .filter(|record| {
+                    !matches!(record.kind, Some(Kind::LateFrames(_) | Kind::LatePacket(_)))
+                })
                 .collect(),
         })
     }
@@ -113,8 +116,20 @@ impl Admin {
 
     /// Returns the frames that arrived late, each with the index of the logged frame that it precedes.
     pub fn read_late_frames(&self, call_id: CallId) -> Result<Vec<(u32, CallerFrame)>, Error> {
-        let records = decode_records(&self.read_log(call_id)?.records)?;
-        Ok(list_late_frames(&records))
+        let log = self.read_log(call_id)?;
+        let records = decode_records(&log.records)?;
+        let mut late_frames = list_late_frames(&records);
+        if records
+            .iter()
+            .any(|record| matches!(record.kind, Some(Kind::LatePacket(_))))
+        {
+            late_frames.extend(late_packets::list_frames(
+                &records,
+                &self.require_frames(&log)?,
+            ));
+            late_frames.sort_by_key(|(position, _)| *position);
+        }
+        Ok(late_frames)
     }
 
     pub(crate) fn require_frames(&self, log: &CallLog) -> Result<Vec<CallerFrame>, Error> {

@@ -254,7 +254,10 @@ impl Controller {
             Request::RenewLease(clock_us) if !self.is_log_unavailable => {
                 return Some(Reply::LeaseRenewed(clock_us));
             }
-            Request::CarrierState(_) | Request::TransferFailed(_) | Request::RenewLease(_) => {}
+            Request::CarrierState(_)
+            | Request::LatePacket(_)
+            | Request::TransferFailed(_)
+            | Request::RenewLease(_) => {}
         }
         None
     }

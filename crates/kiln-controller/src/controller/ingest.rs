@@ -17,6 +17,7 @@ use crate::error::ProtocolError;
 const MAX_CALLER_NUMBER_BYTES: usize = 256;
 const MAX_RESUME_TOKEN_BYTES: usize = 256;
 const MAX_CARRIER_STATE_BYTES: usize = 64 << 10;
+const MAX_LATE_PACKET_BYTES: usize = 2048;
 /// Calls handled between two prefetch stages of a call; this takes about one memory latency.
 const PREFETCH_DISTANCE: usize = 3;
 const PREFETCH_STAGE_COUNT: usize = 4;
@@ -242,6 +243,14 @@ impl Controller {
             }
             (Kind::TransferFailed(_), Some(index)) => {
                 _ = self.drive_call(index, Call::handle_transfer_failure)
+            }
+            (Kind::LatePacket(packet), Some(index)) => {
+                check_length(
+                    "late_packet.audio",
+                    packet.audio.len(),
+                    MAX_LATE_PACKET_BYTES,
+                )?;
+                _ = self.append_host_record(index, record::Kind::LatePacket(packet), None);
             }
             (Kind::CarrierState(state), Some(index)) => {
                 check_length("carrier_state", state.len(), MAX_CARRIER_STATE_BYTES)?;

@@ -334,6 +334,26 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the receive buffer overflowed")]
+    fn known_issue_port_holds_a_minute_of_packets_with_a_small_rmem_max() {
+        let poll = Poll::new().unwrap();
+        let mut pool = PortPool::new([127, 0, 0, 1].into(), &SipSettings::default());
+        pool.open_port(Timestamp::ZERO, poll.registry()).unwrap();
+        let port = &pool.entries[0].port;
+        // A common default of `net.core.rmem_max`, which caps `RECEIVE_BUFFER_BYTES`.
+        SockRef::from(&port.rtp_socket)
+            .set_recv_buffer_size(212_992)
+            .unwrap();
+        let carrier = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        for _ in 0..3000 {
+            carrier
+                .send_to(&[0; 172], port.rtp_socket.local_addr().unwrap())
+                .unwrap();
+        }
+        assert_eq!(port.read_drop_count(), 0, "the receive buffer overflowed");
+    }
+
+    #[test]
     fn ports_of_a_past_peak_are_closed() {
         let poll = Poll::new().unwrap();
         let mut pool = PortPool::new([127, 0, 0, 1].into(), &SipSettings::default());

@@ -94,7 +94,22 @@ impl RtpReceiver {
     /// loss, because an owner without frames is replaced.
     pub fn assume_interrupted_speech(&mut self) {
         let limit = &mut self.depacketizer.stall_sample_limit;
-        *limit = (*limit).max(INTERRUPTED_SPEECH_DELAY.div_duration_f64(SAMPLE_DURATION) as u32);
+        *limit = match self.depacketizer.suppression.sends_all_silence() {
+            true => MEDIA_TIMEOUT_SAMPLE_COUNT,
+            false => {
+                (*limit).max(INTERRUPTED_SPEECH_DELAY.div_duration_f64(SAMPLE_DURATION) as u32)
+            }
+        };
+    }
+
+    /// Returns whether the source has sent more silence than any hangover, and has never paused.
+    pub fn sends_all_silence(&self) -> bool {
+        self.depacketizer.suppression.sends_all_silence()
+    }
+
+    /// Records that [`Self::sends_all_silence`] held at the previous gateway.
+    pub fn assume_all_silence_sent(&mut self) {
+        self.depacketizer.suppression.has_sent_long_silence = true;
     }
 
     pub fn get_ssrc(&self) -> Option<u32> {
@@ -149,7 +164,7 @@ impl RtpReceiver {
             }
             ssrc = audio_ssrc;
         }
-        self.reorder_buffer.handle_packet(
+        let is_late = self.reorder_buffer.handle_packet(
             now,
             ssrc,
             (&packet, bytes),
@@ -158,6 +173,10 @@ impl RtpReceiver {
                     .handle_packet(now, packet, continuity, timeline)
             },
         );
+        if is_late {
+            self.depacketizer.handle_late_packet(now, &packet, timeline);
+            return Some(());
+        }
         // The controller must learn at once that the caller has started to speak or to type.
         if self.reorder_buffer.is_wait_extended()
             && (self.depacketizer.parse_event(&packet).is_some()
@@ -226,6 +245,7 @@ impl RtpReceiver {
         }
         timeline.set_hold(now, is_on_hold);
         self.depacketizer.is_aligned = false;
+        self.depacketizer.hold_end_timestamp = self.depacketizer.next_timestamp;
         let ended_hold = std::mem::replace(
             &mut self.depacketizer.hold_sound,
             is_on_hold.then(|| HoldSound::new(now)),
@@ -350,6 +370,8 @@ struct Depacketizer {
     handover_block_count: u8,
     /// Present on hold.
     hold_sound: Option<HoldSound>,
+    /// Earlier audio may be hold music.
+    hold_end_timestamp: Option<u32>,
     suppression: SuppressionHistory,
     presses: PressTracker,
     tones: ToneDetector,
@@ -357,6 +379,7 @@ struct Depacketizer {
     budget: AudioBudget,
     /// Counts the loss that exceeds the time that passed. In `budget` it would displace real audio.
     excess_loss_budget: AudioBudget,
+    late_packet_budget: AudioBudget,
     counts: PacketCounts,
 }
 
@@ -450,7 +473,30 @@ impl Depacketizer {
             sample_count - sample_count % FRAME_SAMPLE_COUNT,
             timeline,
         );
-        self.next_timestamp = None;
+        (self.next_timestamp, self.hold_end_timestamp) = (None, None);
+    }
+
+    /// Keeps the audio of a packet whose loss has been logged.
+    fn handle_late_packet(&mut self, now: Timestamp, packet: &RtpPacket, timeline: &mut Timeline) {
+        let count_samples_until = |end: Option<u32>| {
+            end.map_or(0, |end| {
+                i64::from(end.wrapping_sub(packet.timestamp()) as i32)
+            })
+        };
+        if !matches!(packet.payload_type(), PCMU | PCMA)
+            || packet.payload().is_empty()
+            || timeline.is_on_hold()
+            || count_samples_until(self.hold_end_timestamp) > 0
+            || self.late_packet_budget.is_exceeded(now)
+        {
+            return;
+        }
+        let chunks = decode_chunks(packet).flat_map(|(audio, count)| audio.into_iter().take(count));
+        let samples = Vec::from_iter(chunks);
+        self.late_packet_budget
+            .record_samples(now, samples.len().max(FRAME_BYTES));
+        let age = count_samples_until(self.next_timestamp) + i64::from(self.filled_sample_count);
+        timeline.push_late_packet(age, samples);
     }
 
     fn push_loss(&mut self, now: Timestamp, sample_count: u32, timeline: &mut Timeline) {
@@ -543,10 +589,10 @@ impl Depacketizer {
             self.suppression.record_audio(self.quiet_sample_count);
         }
         self.is_source_continuous |= self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
-        self.stall_sample_limit = match self.is_source_continuous && self.is_in_speech {
+        self.stall_sample_limit = match self.is_in_speech {
             true if self.suppression.sends_all_silence() => MEDIA_TIMEOUT_SAMPLE_COUNT,
-            true => MAX_STALL_SAMPLE_COUNT,
-            false => 0,
+            true if self.is_source_continuous => MAX_STALL_SAMPLE_COUNT,
+            _ => 0,
         };
         self.speech_sample_count = match self.is_in_speech {
             true => self

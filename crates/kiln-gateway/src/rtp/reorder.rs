@@ -103,14 +103,14 @@ impl ReorderBuffer {
     }
 
     /// Adds `packet`, parsed from `bytes`, to the sequence of `ssrc`. Passes the packets that are now
-    /// in order to `deliver`.
+    /// in order to `deliver`. Returns whether `packet` has missed its wait, and is no duplicate.
     pub fn handle_packet(
         &mut self,
         now: Timestamp,
         ssrc: u32,
         (packet, bytes): (&RtpPacket, &[u8]),
         deliver: &mut impl FnMut(&RtpPacket, Continuity),
-    ) {
+    ) -> bool {
         let sequence = packet.sequence_number();
         if self.ssrc.is_none() && !self.has_started {
             // The first packet to arrive may have overtaken others, so it waits for them too.
@@ -118,7 +118,8 @@ impl ReorderBuffer {
             self.next_sequence = sequence.wrapping_sub(MAX_BUFFERED_COUNT as u16);
         }
         if self.ssrc != Some(ssrc) {
-            return self.change_source(now, packet, deliver);
+            self.change_source(now, packet, deliver);
+            return false;
         }
         if self.probation.is_some() {
             self.end_probation(packet, deliver);
@@ -156,12 +157,15 @@ impl ReorderBuffer {
                     let delay =
                         SAMPLE_DURATION * self.last_timestamp.wrapping_sub(packet.timestamp());
                     self.raise_timeout(delay);
+                    self.fingerprints[get_slot(sequence)] = Some(compute_fingerprint(packet));
+                    return true;
                 }
-                return;
+                return false;
             }
         }
         self.accepted_at = now;
         self.release_packets(Timestamp::ZERO, deliver);
+        false
     }
 
     /// Delivers the buffered packets that are in order, or whose wait has ended at `now`.

@@ -26,7 +26,8 @@ const HOLD_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 /// How long a packet that needs no key from the answer to an adoption waits for that answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_EARLY_PACKET_COUNT: usize = 1024;
+/// A pause of 60 s, with packets of 20 ms.
+const MAX_EARLY_PACKET_COUNT: usize = 3072;
 /// After a drop is detected, losses count as the gateway's for this long, because packets that were
 /// queued before the drop may have gaps of their own.
 const DROP_ATTRIBUTION_PERIOD: Duration = Duration::from_secs(2);
@@ -54,6 +55,8 @@ pub(crate) struct RtpSession {
     receiver: RtpReceiver,
     /// The last result of [`Self::poll_continuity_change`].
     is_reported_continuous: bool,
+    /// The last result of [`Self::poll_suppression_change`].
+    has_reported_all_silence: bool,
     decryptor: Option<Box<SrtpDecryptor>>,
     previous_media: Option<Box<PreviousMedia>>,
     sender: RtpSender,
@@ -90,6 +93,7 @@ impl RtpSession {
             latch: SourceLatch::new(None),
             receiver: RtpReceiver::new(parameters.is_adopted),
             is_reported_continuous: false,
+            has_reported_all_silence: false,
             decryptor: None,
             previous_media: None,
             sender: RtpSender::new(
@@ -112,6 +116,10 @@ impl RtpSession {
         };
         if parameters.is_adopted && parameters.is_source_continuous {
             session.receiver.assume_continuous_source();
+        }
+        if parameters.is_adopted && parameters.sends_all_silence {
+            session.receiver.assume_all_silence_sent();
+            session.has_reported_all_silence = true;
         }
         session.reconfigure(now, parameters);
         session
@@ -177,6 +185,14 @@ impl RtpSession {
         (!self.is_on_hold()
             && std::mem::replace(&mut self.is_reported_continuous, is_continuous) != is_continuous)
             .then_some(is_continuous)
+    }
+
+    /// Returns [`RtpReceiver::sends_all_silence`], if that has changed.
+    pub fn poll_suppression_change(&mut self) -> Option<bool> {
+        let sends_all_silence = self.receiver.sends_all_silence();
+        (std::mem::replace(&mut self.has_reported_all_silence, sends_all_silence)
+            != sends_all_silence)
+            .then_some(sends_all_silence)
     }
 
     /// Returns the source at the negotiated address, once. One that never pauses is left out, because it

@@ -53,6 +53,9 @@ pub(crate) struct SessionState {
     /// The carrier sends RTP during silence too.
     #[serde(default)]
     is_source_continuous: bool,
+    /// It has sent a long silence, and has never paused.
+    #[serde(default)]
+    sends_all_silence: bool,
     confirmed_source: Option<ConfirmedSource>,
     #[serde(default)]
     probe_support: ProbeSupport,
@@ -298,6 +301,10 @@ impl Session {
             LegEvent::OwnershipChanged(ownership) => self.handle_ownership(ownership).await,
             LegEvent::ContinuityChanged(is_continuous) => {
                 self.state.is_source_continuous = is_continuous;
+                self.save_state().await;
+            }
+            LegEvent::SuppressionChanged { sends_all_silence } => {
+                self.state.sends_all_silence = sends_all_silence;
                 self.save_state().await;
             }
             LegEvent::SourceConfirmed(source) => {

@@ -314,6 +314,7 @@ impl Webhooks {
                 }
                 LegEvent::StateSaved
                 | LegEvent::ContinuityChanged(_)
+                | LegEvent::SuppressionChanged { .. }
                 | LegEvent::Started(_)
                 | LegEvent::ProbeRequested
                 | LegEvent::SourceConfirmed(_)

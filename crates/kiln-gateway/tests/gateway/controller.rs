@@ -57,6 +57,7 @@ pub struct ControllerState {
     pub is_log_stalled: bool,
     pub caller_number: String,
     pub frames: Vec<CallerFrame>,
+    pub late_packets: Vec<kiln_protocol::record::LatePacket>,
     pub close_reason: Option<CloseReason>,
     pub transfer_failure_count: usize,
     pub carrier_state: Bytes,
@@ -344,6 +345,7 @@ impl ControllerState {
                 self.carrier_state = state;
                 self.push_control(route, Reply::Adoptable(Adoptable {}));
             }
+            (Request::LatePacket(packet), _) => self.late_packets.push(packet),
             (Request::TransferFailed(_), _) => self.transfer_failure_count += 1,
             (Request::Rewind(_) | Request::RequestRelease(_) | Request::RenewLease(_), _) => {}
         }

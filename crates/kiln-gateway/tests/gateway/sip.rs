@@ -984,3 +984,60 @@ fn frames_of_a_stalled_call_are_logged_although_an_adopter_finds_the_dialog_ende
     cluster.lock_controller().unheard_gateway.clear();
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
 }
+
+#[test]
+fn packet_that_arrives_after_its_loss_is_logged_with_that_position() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (carrier, answer) = start_call(&cluster, &gateway);
+    // More than the reorder buffer holds, so that packet 5 is lost without a wait.
+    for sequence in (1..5).chain(6..30).chain([5]) {
+        carrier.send_audio(parse_media_address(&answer), sequence, sequence as u8);
+    }
+    cluster.wait_for_controller(|state| {
+        !state.late_packets.is_empty() && state.list_audio().len() == 29
+    });
+    let controller = cluster.lock_controller();
+    let packet = &controller.late_packets[0];
+    assert_eq!(packet.audio, [5; 160][..]);
+    assert!(controller.frames[packet.sequence as usize].has_flag(CallerFrame::LOST));
+}
+
+#[test]
+fn dialog_state_records_that_the_carrier_sends_all_its_silence() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (carrier, answer) = start_call(&cluster, &gateway);
+    for sequence in 1..=150 {
+        carrier.send_audio(parse_media_address(&answer), sequence, 0xFE);
+        cluster.wait_for_controller(|state| state.list_audio().len() > sequence.into());
+    }
+    wait_for_saved_field(&cluster, r#""sends_all_silence":true"#);
+}
+
+#[test]
+#[should_panic(expected = "the caller hears nothing")]
+fn known_issue_agent_is_heard_while_the_carrier_delays_every_reinvite() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, answer) = start_call(&cluster, &gateways[1]);
+    gateways[1].node.request_drain();
+    let address = parse_media_address(&answer);
+    let is_return =
+        |message: &str| message.starts_with("INVITE") && parse_media_address(message) == address;
+    while !is_return(&carrier.receive_message()) {}
+    cluster.lock_controller().adopter_name = Some("none".to_owned());
+    for sequence in 1..=50 {
+        cluster.lock_controller().next_frame_index = 0;
+        cluster.lock_controller().play_frame([9; 160]);
+        carrier.send_audio(address, sequence, 0xFE);
+        cluster.wait_for_controller(|state| state.list_audio().len() > sequence.into());
+    }
+    let played_frame_count = cluster
+        .lock_controller()
+        .frames
+        .last()
+        .unwrap()
+        .played_frame_count;
+    assert!(played_frame_count > 0, "the caller hears nothing");
+}

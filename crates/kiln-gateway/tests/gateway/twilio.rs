@@ -902,3 +902,19 @@ fn dial_failure_returns_to_the_agent_after_retries_and_gets_the_apology_after_th
         cluster.lock_controller().close_reason = Some(CloseReason::Transferred);
     }
 }
+
+#[test]
+#[should_panic(expected = "no stream has the audio")]
+fn known_issue_speech_while_a_transfer_rings_reaches_a_gateway() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    cluster.settings.twilio.transfer_to = Some("+15550142".to_owned());
+    let gateway = cluster.start_gateway();
+    let (mut stream, redirect) = twilio.start_call(&cluster, &gateway);
+    (cluster.lock_controller()).request_end(CloseReason::Transferred);
+    cluster.wait_for_controller(|state| state.carrier_state.starts_with(br#"{"twilio_transfer""#));
+    stream.send_audio(20, &[1; 160]);
+    assert_eq!(stream.receive_audio(), None);
+    let dial = twilio.post_form(&gateway, &redirect, VOICE_FORM);
+    assert!(dial.contains("<Dial"), "{dial}");
+    assert!(dial.contains("<Stream"), "no stream has the audio");
+}

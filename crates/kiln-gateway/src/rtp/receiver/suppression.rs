@@ -16,7 +16,7 @@ pub(super) struct SuppressionHistory {
     /// The source has sent a long silence, and has not paused since.
     pub sends_silence: bool,
     pub has_paused: bool,
-    has_sent_long_silence: bool,
+    pub has_sent_long_silence: bool,
     /// The last talkspurt with speech went on after that speech.
     has_hangover: bool,
     has_speech_since_pause: bool,

@@ -139,7 +139,7 @@ fn first_packet_is_logged_after_the_second_overtook_it() {
 }
 
 #[test]
-fn loss_is_a_gap_and_a_packet_after_its_gap_is_discarded() {
+fn loss_is_a_gap_and_a_packet_after_its_gap_makes_no_frame() {
     let mut line = start_line_after_losses();
     for (sequence, label) in [(0, 'a'), (3, 'd'), (4, 'e'), (1, 'b'), (5, 'f')] {
         line.send_audio(sequence, sequence.into(), label);
@@ -1112,11 +1112,33 @@ fn wait_for_a_missing_packet_is_short_after_three_losses() {
 }
 
 #[test]
-#[should_panic(expected = "the late packet was discarded")]
-fn known_issue_packet_that_misses_the_longest_wait_is_logged() {
-    let sequences = Vec::from_iter((0..5).chain(6..30).chain([5]));
-    let logged_count = send_reordered_speech(0, &sequences).matches('0').count();
-    assert_eq!(logged_count, 30, "the late packet was discarded");
+fn packet_that_misses_the_longest_wait_is_kept_once_with_the_index_of_its_loss() {
+    let mut line = Line::new();
+    for sequence in (0..5).chain(6..30).chain([5, 5, 4, 30]) {
+        line.send_audio(
+            sequence,
+            sequence.into(),
+            if sequence == 5 { 'b' } else { 'a' },
+        );
+    }
+    let packets = line.timeline.late_packets.iter();
+    assert_eq!(
+        Vec::from_iter(packets.map(|(index, samples)| (*index, samples[0], samples.len()))),
+        [(5, b'b', 160)]
+    );
+    assert_eq!(line.take_summary(), "aaaaa_".to_owned() + &"a".repeat(25));
+}
+
+#[test]
+fn late_packet_of_hold_music_is_discarded() {
+    let mut line = Line::new();
+    line.receiver.set_hold(line.now, true, &mut line.timeline);
+    for sequence in (0..5).chain(7..30).chain([5]) {
+        line.send_audio(sequence, sequence.into(), 'm');
+    }
+    line.receiver.set_hold(line.now, false, &mut line.timeline);
+    line.send_audio(6, 6, 'm');
+    assert_eq!(line.timeline.late_packets, []);
 }
 
 #[test]
@@ -1193,18 +1215,24 @@ fn known_issue_talkspurt_that_was_lost_before_a_relay_is_a_gap_without_reports()
 }
 
 #[test]
-#[should_panic(expected = "the adopter logged the stall as silence")]
-fn known_issue_stall_in_speech_is_a_loss_for_over_15_s_after_a_move() {
-    let mut line = Line::new();
-    line.receiver = RtpReceiver::new(true);
-    line.receiver.assume_continuous_source();
-    line.receiver.assume_interrupted_speech();
-    line.receiver.configure(line.now, [None, None], true);
-    line.advance_ms(20_000);
-    assert!(
-        !line.take_summary().contains('.'),
-        "the adopter logged the stall as silence"
-    );
+fn stall_in_speech_is_a_loss_for_over_15_s_after_a_move() {
+    for packet_count in [0, 10] {
+        let mut line = Line::new();
+        line.receiver = RtpReceiver::new(true);
+        line.receiver.assume_continuous_source();
+        line.receiver.assume_all_silence_sent();
+        line.receiver.assume_interrupted_speech();
+        line.receiver.configure(line.now, [None, None], true);
+        for sequence in 0..packet_count {
+            line.send_packet(PCMU, sequence, u32::from(sequence) * 160, &[b'0'; 160]);
+            line.advance_ms(20);
+        }
+        line.advance_ms(20_000);
+        assert!(
+            !line.take_summary().contains('.'),
+            "the adopter logged the stall as silence"
+        );
+    }
 }
 
 #[test]

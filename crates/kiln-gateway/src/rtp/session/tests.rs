@@ -27,6 +27,7 @@ fn build_parameters() -> RtpParameters {
         is_adopted: false,
         is_answer_pending: false,
         is_source_continuous: false,
+        sends_all_silence: false,
         confirmed_source: None,
         sends_silence: true,
     }

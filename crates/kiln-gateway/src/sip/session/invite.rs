@@ -234,6 +234,7 @@ impl Session {
             is_answer_pending,
             is_adopted: self.is_adopted,
             is_source_continuous: self.state.is_source_continuous,
+            sends_all_silence: self.state.sends_all_silence,
             confirmed_source: self.state.confirmed_source,
             sends_silence: self.role != Role::Copy && !self.server.settings.suppress_silence,
         };

@@ -47,6 +47,7 @@ fn parse_invite(bytes: &[u8]) -> Option<String> {
         timer: None,
         has_pending_refer: false,
         is_source_continuous: false,
+        sends_all_silence: false,
         confirmed_source: None,
         probe_support: ProbeSupport::from_invite(&invite),
     };
