@@ -38,6 +38,10 @@ attempts to upload have each saturated the disk within 3 s, with no saturation b
 `agent_audio_is_logged_again_soon_after_each_short_rise_in_sync_latency` and `stalls_that_uploads_do_not_cause_do_not_stop_admission`.
 That gave back part of the gain: one run of the table's case dropped none, at a p90 of 2,675 ms and a worst window of 5,329 ms.
 
+The replica now counts the sync in flight as the third of the growing ones, instead of waiting for its end. In virtual time, with 21 kB/s offered, the most frames
+that were pending fell from 45 to 34 at 13 kB/s, from 37 to 29 at 15, and from 30 to 23 at 17. That was not measured on real disks.
+No rule can remove the delay: a frame is acknowledged only after its sync, and a disk shows its new limit only by a sync that is already late.
+
 **Open.** Replies are late until the backlog of the first second has cleared, and at each attempt to upload. Nothing was measured at 40,000 calls.
 
 **Cost.** Recordings lack the agent's channel until a minute after the saturation. A loaded replica's backlog shrinks more slowly, and uploads and
@@ -46,4 +50,5 @@ admission resume up to 50 s after the disk has recovered.
 **Tests.** `saturated_disks_keep_their_bandwidth_for_the_entries`, `backlog_is_uploaded_more_slowly_while_it_delays_syncs`,
 `backlog_uses_spare_cpu_and_does_not_lower_the_call_limit`, `group_near_saturation_admits_calls_only_at_their_replacement_rate`,
 `uploads_that_saturate_the_disk_are_suspended_and_new_calls_are_refused`, `end_of_the_omission_does_not_slow_calls_on_disks_that_are_still_saturated`,
-`fixed_sync_latency_and_stalls_omit_no_agent_audio_of_many_calls`, `known_issue_admitted_calls_are_not_slowed_by_saturated_disks`.
+`fixed_sync_latency_and_stalls_omit_no_agent_audio_of_many_calls`, `admitted_calls_are_not_slowed_by_saturated_disks`,
+`known_issue_admitted_calls_are_not_slowed_by_disks_that_barely_hold_their_entries`.

@@ -148,6 +148,10 @@ impl Disk {
         if let Some(Event::Synced(_)) = event {
             self.progress_at = now;
             self.record_sync(now);
+        } else if let Some(started_at) = self.sync_started_at {
+            // The backlog grows most while the longest sync is in flight, so its end is not awaited.
+            let [_, first, second] = self.sync_durations;
+            self.detect_sync_growth([first, second, now - started_at], now);
         }
         event.or_else(|| self.journals.checkpoints.poll_event())
     }
@@ -158,12 +162,16 @@ impl Disk {
         self.sync_durations[2] = now - self.sync_started_at.unwrap_or(now);
         self.sync_started_at =
             (entries.synced_position() < entries.appended_position()).then_some(now);
-        let [first, _, last] = self.sync_durations;
-        if last < MIN_GROWING_SYNC {
+        if self.sync_durations[2] < MIN_GROWING_SYNC {
             self.falling_behind_until = now;
         }
+        self.detect_sync_growth(self.sync_durations, now);
+    }
+
+    fn detect_sync_growth(&mut self, durations: [Duration; 3], now: Timestamp) {
+        let [first, _, last] = durations;
         if first >= MIN_GROWING_SYNC
-            && self.sync_durations.is_sorted()
+            && durations.is_sorted()
             && last >= first.mul_f64(SYNC_GROWTH_FACTOR)
         {
             self.falling_behind_until = now + FALLING_BEHIND_HOLD;

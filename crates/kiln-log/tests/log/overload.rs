@@ -309,11 +309,23 @@ fn known_issue_admitted_calls_continue_once_the_journals_are_full() {
     );
 }
 
-#[test]
-#[should_panic(expected = "acknowledgements are late")]
-fn known_issue_admitted_calls_are_not_slowed_by_saturated_disks() {
+fn assert_timely_acknowledgements(bytes_per_s: u64) {
     let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
     let (owner, _) = cluster.start_call(0);
-    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, 17_000);
-    assert!(max_pending_count < 25, "acknowledgements are late");
+    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, bytes_per_s);
+    assert!(
+        max_pending_count < 25,
+        "acknowledgements are late: {max_pending_count} frames at bytes_per_s {bytes_per_s}"
+    );
+}
+
+#[test]
+fn admitted_calls_are_not_slowed_by_saturated_disks() {
+    assert_timely_acknowledgements(17_000);
+}
+
+#[test]
+#[should_panic(expected = "acknowledgements are late")]
+fn known_issue_admitted_calls_are_not_slowed_by_disks_that_barely_hold_their_entries() {
+    assert_timely_acknowledgements(13_000);
 }
