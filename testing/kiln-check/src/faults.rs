@@ -10,8 +10,7 @@ use kiln_protocol::Timestamp;
 const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
 /// After a gateway's fault ends, TCP retransmission and the carrier's reconnection take this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(5);
-const MAX_LOSSLESS_PAUSE: Duration = Duration::from_secs(3);
-const MAX_LOSSLESS_PARTITION: Duration = Duration::from_secs(60);
+const MAX_LOSSLESS_FAULT: Duration = Duration::from_secs(60);
 /// A gateway checks its fence directly before each write.
 const MAX_FRAMES_HELD_IN_PAUSE: u32 = 1;
 /// The fence admits at most 80 ms of audio after the last contact with the controller.
@@ -56,8 +55,9 @@ impl FaultHistory {
         self.gateway_faults.iter().any(|(address, period, kind)| {
             let can_lose_frames = match kind {
                 GatewayFaultKind::Kill => true,
-                GatewayFaultKind::Pause => period.end - period.start > MAX_LOSSLESS_PAUSE,
-                GatewayFaultKind::Partition => period.end - period.start > MAX_LOSSLESS_PARTITION,
+                GatewayFaultKind::Pause | GatewayFaultKind::Partition => {
+                    period.end - period.start > MAX_LOSSLESS_FAULT
+                }
             };
             *address == gateway && can_lose_frames && affects_delivery(period, time)
         })

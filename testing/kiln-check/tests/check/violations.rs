@@ -780,8 +780,8 @@ fn late_frames_need_their_position_and_a_transcript() {
 #[test]
 fn short_pause_or_partition_excuses_no_lost_frame() {
     for (kind, frame_count, expected) in [
-        (Pause, 150, Some(FramesLost)),
-        (Pause, 151, None),
+        (Pause, 3000, Some(FramesLost)),
+        (Pause, 3001, None),
         (Partition, 3000, Some(FramesLost)),
         (Partition, 3001, None),
     ] {
