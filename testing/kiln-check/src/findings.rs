@@ -177,6 +177,8 @@ pub enum Exemption {
     LateWordsAtCallEnd,
     /// Keys that reached no working gateway, while a copy without keys supplied their audio.
     KeysMissingFromCopy,
+    /// Starts in a protected pause whose word lost over half of its frames and was not recognized.
+    StartsAfterDamagedWord,
 }
 
 /// How often each exemption was used. Unused ones are absent.

@@ -43,12 +43,12 @@ impl Findings {
             findings: self,
         };
         let log_indexes = check.check_frames();
-        check.check_words(&log_indexes);
+        let word_steps = check.check_words(&log_indexes);
         check.check_key_presses(&log_indexes);
         check.check_audio_order();
         check.check_stale_audio(&log_indexes);
         check.check_barge_ins(&log_indexes);
-        check.check_talk_overs();
+        check.check_talk_overs(&log_indexes, &word_steps);
         let facts = CallFacts {
             call_id,
             caller_number: observation.caller_number.clone(),

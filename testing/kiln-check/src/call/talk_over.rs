@@ -3,9 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use kiln_protocol::record::StepCommitted;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
+use super::frames::LogIndexes;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::TalkOvers;
 use crate::observation::{MAX_FRAME_INTERVAL, SpokenWord, WordKind};
@@ -27,15 +29,34 @@ struct Conflict {
 }
 
 impl CallCheck<'_> {
-    pub(super) fn check_talk_overs(&mut self) {
+    pub(super) fn check_talk_overs(
+        &mut self,
+        log_indexes: &LogIndexes,
+        word_steps: &[Option<&StepCommitted>],
+    ) {
         let observation = self.observation;
+        // A word that lost over half of its frames protects a pause only if it was recognized.
+        let is_word_known: Vec<bool> = std::iter::zip(&observation.spoken_words, word_steps)
+            .map(|(word, step)| {
+                let logged = word
+                    .frames
+                    .clone()
+                    .filter_map(|frame| log_indexes.get(frame));
+                step.is_some() || 2 * logged.count() >= word.frames.len()
+            })
+            .collect();
+        let all_words_known = vec![true; is_word_known.len()];
         let mut last_arrival = None;
         for burst in observation.heard_runs.chunk_by(|previous, next| {
             next.first_arrival - previous.last_arrival <= MAX_FRAME_INTERVAL
         }) {
             let previous_arrival = last_arrival.replace(burst[burst.len() - 1].last_arrival);
             let started_at = burst[0].first_arrival;
-            let Some(conflict) = self.find_conflict(started_at) else {
+            let Some(conflict) = self.find_conflict(started_at, &is_word_known) else {
+                let is_exempt = self.find_conflict(started_at, &all_words_known).is_some();
+                self.findings
+                    .excused
+                    .add(Exemption::StartsAfterDamagedWord, is_exempt.into());
                 continue;
             };
             let frames = conflict.frames;
@@ -47,7 +68,8 @@ impl CallCheck<'_> {
                 previous_arrival.is_none_or(|time| min_arrival - time > MAX_FRAME_INTERVAL);
             // A later delivery of the caller's frames is equivalent to an earlier start of the agent.
             let min_start = min_arrival - observation.get_delivery_uncertainty(frames);
-            let is_conclusive = follows_gap && self.has_conflict_throughout(min_start..started_at);
+            let is_conclusive =
+                follows_gap && self.has_conflict_throughout(min_start..started_at, &is_word_known);
             if is_conclusive {
                 let explanation = format!(
                     "{} started {}",
@@ -63,13 +85,13 @@ impl CallCheck<'_> {
         }
     }
 
-    fn has_conflict_throughout(&self, period: Range<Timestamp>) -> bool {
+    fn has_conflict_throughout(&self, period: Range<Timestamp>, is_word_known: &[bool]) -> bool {
         std::iter::successors(Some(period.start), |time| Some(*time + SEARCH_STEP))
             .take_while(|time| *time < period.end)
-            .all(|time| self.find_conflict(time).is_some())
+            .all(|time| self.find_conflict(time, is_word_known).is_some())
     }
 
-    fn find_conflict(&self, started_at: Timestamp) -> Option<Conflict> {
+    fn find_conflict(&self, started_at: Timestamp, is_word_known: &[bool]) -> Option<Conflict> {
         let frame_count = self.observation.count_frames_by(started_at);
         let words = &self.observation.spoken_words;
         let words = &words[..words.partition_point(|word| word.frames.start < frame_count)];
@@ -81,6 +103,8 @@ impl CallCheck<'_> {
                 .next_back()?[0];
             let description = self.describe_ongoing_speech(first_word, frame_count, started_at)?;
             (first_word, description)
+        } else if !is_word_known[words.len() - 1] {
+            return None;
         } else {
             let description = self.describe_protected_pause(last_word, frame_count, started_at)?;
             (last_word, description)

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use kiln_protocol::UNKNOWN_WORD;
-use kiln_protocol::record::Word;
 use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{StepCommitted, Word};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
@@ -15,7 +15,10 @@ use crate::observation::{SpokenWord, Transport, WordKind};
 
 impl<'a> CallCheck<'a> {
     /// Returns, for each spoken word, the step that committed it.
-    pub(super) fn check_words(&mut self, log_indexes: &LogIndexes) {
+    pub(super) fn check_words(
+        &mut self,
+        log_indexes: &LogIndexes,
+    ) -> Vec<Option<&'a StepCommitted>> {
         let spoken_words = &self.observation.spoken_words;
         let log_ranges: Vec<_> = spoken_words
             .iter()
@@ -85,6 +88,7 @@ impl<'a> CallCheck<'a> {
                 }
             }
         }
+        word_steps
     }
 
     /// Returns the first frame of the one turn that may have been open when the call ended.

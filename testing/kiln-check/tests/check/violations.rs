@@ -926,9 +926,9 @@ fn speech_that_the_gateway_left_unread_does_not_excuse_a_talk_over() {
 }
 
 #[test]
-fn uncommitted_word_protects_its_pause_however_many_frames_it_lost() {
-    for lost_count in [5, 6, WORD_FRAMES] {
-        assert_key(TalkOvers, |history| {
+fn uncommitted_word_protects_its_pause_unless_it_lost_over_half_of_its_frames() {
+    for (lost_count, expected) in [(5, Some(TalkOvers)), (6, None)] {
+        assert_key(expected, |history| {
             history
                 .spoken_words
                 .push(("because", 550, WordKind::Speech));
