@@ -13,7 +13,8 @@ use serde_json::{Value, json};
 use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
 use crate::outcome_filter::{OutcomeFilter, is_payment_tool};
-use crate::tool_call::WriteId;
+use crate::pause::Pause;
+use crate::tool_call::ActionFields;
 use crate::tool_facts::ToolFacts;
 
 /// The state is logged with every step, so the messages of earlier turns are dropped beyond this size.
@@ -57,8 +58,9 @@ pub struct State {
     unsettled_tools: BTreeSet<String>,
     /// The tools of which a call was rejected.
     rejected_tools: BTreeSet<String>,
-    /// The last write of each tool without consent, unless it was rejected.
-    writes: BTreeMap<String, WriteId>,
+    /// The last write of each tool, unless it was rejected.
+    writes: BTreeMap<String, ActionFields>,
+    pause: Pause,
     /// Actions since the caller's last turn.
     action_count: u32,
     /// Tool calls in the whole call, which gives each its id.
@@ -183,6 +185,10 @@ impl LanguageModelAgent {
                 !planned.has_invalid_call && planned.consent.is_none() && planned.ending.is_none(),
                 "not done, because another tool call of this reply failed or is unfinished"
             );
+            ensure!(
+                ending == Ending::Transfer || state.pause.get_question().is_none(),
+                "not done: the caller must first say whether the unfinished request is still wanted"
+            );
             (planned.ending, state.is_ending) = (Some(ending), true);
             let call = FunctionCall {
                 arguments: "{}".into(),
@@ -210,22 +216,23 @@ impl LanguageModelAgent {
         );
         if tool.consent.is_some() {
             ensure!(!state.is_ending, "the call is ending");
+            ensure!(!state.pause.is_active(), "an earlier request is unfinished");
             ensure!(!state.has_refusal, "the caller has just refused");
             ensure!(
                 planned.consent.is_none(),
                 "the caller can approve only one tool call at a time"
             );
         }
-        let (action, write_id) =
-            tool.build_action(&call.name, &call.arguments, &state.trusted_values)?;
-        if let Some(id) = write_id {
-            ensure!(
-                (state.writes.get(&call.name))
-                    .is_none_or(|earlier| earlier.key != id.key
-                        || earlier.arguments_hash == id.arguments_hash),
-                "not done: it was requested earlier with other arguments, which this tool cannot change; offer a transfer"
-            );
-            state.writes.insert(call.name.clone(), id);
+        let fields = tool.build_action(&call.arguments, &state.trusted_values)?;
+        ensure!(
+            tool.consent.is_some()
+                || (state.writes.get(&call.name))
+                    .is_none_or(|earlier| !fields.conflicts_with(earlier)),
+            "not done: it was requested earlier with other arguments, which this tool cannot change; offer a transfer"
+        );
+        let action = fields.to_action(&call.name);
+        if tool.is_write() {
+            state.writes.insert(call.name.clone(), fields);
         }
         state.action_count += 1;
         state.pending_calls.push(call.clone());
@@ -256,11 +263,49 @@ impl StreamingAgent for LanguageModelAgent {
         speech: &mut Speech,
     ) -> Result<Reply, AgentError> {
         state.apply_input(input);
-        let follow_up = self
-            .settings
-            .follow_up
-            .as_deref()
-            .unwrap_or("Is there anything else?");
+        let follow_up = (self.settings.follow_up.as_deref()).unwrap_or("Is there anything else?");
+        let approved = self.find_approved_action(state);
+        let answer = state
+            .pause
+            .apply_input(input, approved.is_some(), follow_up);
+        match (answer, approved) {
+            (Some(false), Some((action, consent))) => {
+                return Ok(Reply::new(&self.prompts.filler).cancel_action(action, consent));
+            }
+            (Some(true), _) => return Ok(Reply::new(follow_up)),
+            _ => {}
+        }
+        let question = state.pause.get_question();
+        let reply = self
+            .stream_completions(state, input, speech, question.unwrap_or(follow_up))
+            .await?;
+        Ok(if state.pause.is_active() {
+            reply.pause_release()
+        } else {
+            reply
+        })
+    }
+}
+
+impl LanguageModelAgent {
+    /// Returns the latest action that the caller has approved and that has no outcome.
+    fn find_approved_action(&self, state: &State) -> Option<(Action, Consent)> {
+        state.pending_calls.iter().rev().find_map(|call| {
+            let templates = self.settings.tools.get(&call.name)?.consent.clone()?;
+            Some((
+                state.writes.get(&call.name)?.to_action(&call.name),
+                Consent::from_templates(templates),
+            ))
+        })
+    }
+
+    async fn stream_completions(
+        &self,
+        state: &mut State,
+        input: &StepInput,
+        speech: &mut Speech,
+        follow_up: &str,
+    ) -> Result<Reply, AgentError> {
         // The platform states the outcome of consent, and the model gets no chance to contradict it.
         if input.trigger() == Trigger::ActionResult
             && input.transcript.is_empty()
@@ -302,19 +347,23 @@ impl StreamingAgent for LanguageModelAgent {
                 return Ok(reply);
             }
         }
-        Ok(Reply::new(if !has_answered && !state.is_ending {
-            self.settings
-                .apology
-                .as_deref()
-                .unwrap_or("Sorry, I could not do that. How else can I help?")
-        } else if filter.has_corrected
-            && !state.is_ending
-            && !speech.get_text().trim_end().ends_with('?')
-        {
-            follow_up
-        } else {
-            ""
-        }))
+        Ok(Reply::new(
+            if !has_answered && !state.is_ending && state.pause.get_question().is_none() {
+                self.settings
+                    .apology
+                    .as_deref()
+                    .unwrap_or("Sorry, I could not do that. How else can I help?")
+            } else if let Some(question) = state.pause.get_question().filter(|_| !state.is_ending) {
+                question
+            } else if filter.has_corrected
+                && !state.is_ending
+                && !speech.get_text().trim_end().ends_with('?')
+            {
+                follow_up
+            } else {
+                ""
+            },
+        ))
     }
 }
 

@@ -7,6 +7,7 @@ mod agent;
 mod chat;
 mod http_tool;
 mod outcome_filter;
+mod pause;
 mod response_body;
 mod settings;
 mod tool_call;

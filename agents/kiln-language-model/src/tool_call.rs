@@ -11,11 +11,35 @@ use crate::settings::{ParameterKind, ToolSettings};
 /// A longer string in the terms could change what the caller believes the question to be.
 const MAX_WORDS_IN_TERMS: usize = 3;
 
-/// Identifies a write. An endpoint may answer a second request with its key by replaying the first result.
+/// An action in a form that the state can store.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct WriteId {
-    pub key: String,
-    pub arguments_hash: String,
+pub(crate) struct ActionFields {
+    arguments: Value,
+    business_key: Option<String>,
+    idempotency_key: Option<String>,
+}
+
+impl ActionFields {
+    pub fn to_action(&self, tool: &str) -> Action {
+        let action = Action::new(tool, self.arguments.clone());
+        let action = self
+            .business_key
+            .iter()
+            .fold(action, Action::with_business_key);
+        self.idempotency_key
+            .iter()
+            .fold(action, Action::with_idempotency_key)
+    }
+
+    /// Returns the key by which the endpoint deduplicates.
+    fn get_key(&self) -> Option<&String> {
+        self.idempotency_key.as_ref().or(self.business_key.as_ref())
+    }
+
+    /// Returns whether an endpoint would answer this write with the result of `earlier`, which had other arguments.
+    pub fn conflicts_with(&self, earlier: &Self) -> bool {
+        self.get_key() == earlier.get_key() && self.arguments != earlier.arguments
+    }
 }
 
 impl ToolSettings {
@@ -33,12 +57,7 @@ impl ToolSettings {
 
     /// Builds the action from the model's `arguments` and the `trusted_values` of the call. An error
     /// is a message for the model.
-    pub fn build_action(
-        &self,
-        name: &str,
-        arguments: &str,
-        trusted_values: &Value,
-    ) -> Result<(Action, Option<WriteId>)> {
+    pub fn build_action(&self, arguments: &str, trusted_values: &Value) -> Result<ActionFields> {
         let supplied: Map<String, Value> =
             serde_json::from_str(arguments).context("the arguments are not a JSON object")?;
         let mut arguments = Map::new();
@@ -78,29 +97,24 @@ impl ToolSettings {
             })?;
             arguments.insert(name.clone(), value);
         }
-        let arguments = Value::from(arguments);
-        let arguments_hash = format!("{:016x}", xxh3_64(arguments.to_string().as_bytes()));
-        let mut action = Action::new(name, arguments);
-        if let Some(template) = &self.business_key {
-            action = action.with_business_key(render_key(template, trusted_values)?);
-        }
-        let Some(template) = self.idempotency_key.as_ref().or(self.business_key.as_ref()) else {
-            return Ok((action, None));
+        let [business_key, idempotency_key] =
+            [&self.business_key, &self.idempotency_key].map(|template| {
+                template
+                    .as_ref()
+                    .map(|template| render_key(template, trusted_values))
+                    .transpose()
+            });
+        let mut fields = ActionFields {
+            arguments: arguments.into(),
+            business_key: business_key?,
+            idempotency_key: idempotency_key?,
         };
-        let mut key = render_key(template, trusted_values)?;
         // With consent, the business key's sequence allows one effect, however many keys there are.
-        let has_variants = self.consent.is_some() && !self.parameters.is_empty();
-        if has_variants {
-            key = format!("{key}-{arguments_hash}");
+        if self.consent.is_some() && !self.parameters.is_empty() {
+            let hash = xxh3_64(fields.arguments.to_string().as_bytes());
+            fields.idempotency_key = fields.get_key().map(|key| format!("{key}-{hash:016x}"));
         }
-        if has_variants || self.idempotency_key.is_some() {
-            action = action.with_idempotency_key(&key);
-        }
-        let write_id = (self.consent.is_none()).then_some(WriteId {
-            key,
-            arguments_hash,
-        });
-        Ok((action, write_id))
+        Ok(fields)
     }
 }
 
