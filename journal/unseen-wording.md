@@ -70,6 +70,7 @@ words after an offer and in a loss's subject. A turn counts as wrong even if its
 | States a loss without the caller, and with items only after unfamiliar words or another's name | The loss is read back, also if it came before the policy number |
 
 `tenth`, written before the fix, had 25 wrong turns of 79, three of which sent a payout that the caller had taken back. It was then used for development. 26 of the 39 turns that earlier sets had marked as wrong are now right.
+`eleventh`, written after the fix, is the fair estimate: of 72 turns, 17 were wrong before and 6 on the first run after. Needless questions went from 4 to 5.
 
 ## What failed
 

@@ -57,6 +57,13 @@ impl Step<'_> {
         }
         let (last_sentence, answer_kind) = self.build_last_sentence();
         let requests_consent = last_sentence.is_empty() && self.closing != Closing::Pause;
+        if requests_consent
+            && self.state.is_description_unheard
+            && (self.state.get_claim())
+                .is_some_and(|claim| claim.is_existing || self.state.has_several_losses)
+        {
+            self.add_notice(Notice::Description);
+        }
         if requests_consent && std::mem::take(&mut self.state.has_unfamiliar_words) {
             self.add_notice(Notice::Assumptions);
         }

@@ -223,6 +223,8 @@ impl Step<'_> {
                     false => {
                         is_unexplained()
                             || has_unexplained_match(utterance, Rule::Hesitation, &rules)
+                            || (has_unexplained_match(utterance, Rule::ApprovalSubject, &rules)
+                                && has_unexplained_match(utterance, Rule::Reconsideration, &rules))
                     }
                 });
     }

@@ -67,6 +67,7 @@ impl Step<'_> {
             self.state.transfer_request = redact_text(utterance);
         } else if self.closing == Closing::End(Ending::Transfer)
             || has_unassigned_loss
+            || (state.confirmation.is_some() && utterance.matches(Rule::LeadingYes))
             || (self.has_raised_doubt && state.is_payout_paused())
             || self.find_handover_reason(utterance).is_some()
         {

@@ -1,6 +1,7 @@
 //! Turns descriptions into claims.
 
 use super::details::{MAX_TEXT_CHARACTERS, redact_text};
+use super::doubts::Doubt;
 use super::read_back::ReadBack;
 use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
 use super::{Closing, Step, build_action};
@@ -244,7 +245,13 @@ impl Step<'_> {
                 self.state.has_several_losses = true;
                 self.state.topics.clear();
             }
-            self.state.has_several_losses |= !has_shared_item(&loss, &claim.description);
+            if !has_shared_item(&loss, &claim.description) {
+                self.state.has_several_losses = true;
+                // The caller asked before hearing that the claim is an earlier one.
+                if self.state.topics.contains(&Topic::Payout) {
+                    push_unique(&mut self.state.doubts, Doubt::Claim);
+                }
+            }
             claim.description = summarize_loss(&claim.description);
             self.add_note(NoteKind::Detail, &Utterance::parse(&description));
             self.state.description = description;

@@ -81,6 +81,11 @@ pub(super) fn build_payout(claim: &Claim) -> Option<(Action, Consent)> {
     Some((action, consent))
 }
 
+/// Builds the sentence that says which claim the outcome before it is about.
+pub(super) fn build_claim_reference(claim: &Claim) -> String {
+    format!("That is for your report: {}.", claim.description)
+}
+
 fn get_action_id(result: &ActionResult) -> [u32; 3] {
     [result.id.turn, result.id.step, result.id.index]
 }
@@ -336,10 +341,7 @@ impl Step<'_> {
             }
         };
         if has_several_losses && !claim.description.is_empty() && result.spoken_text.is_some() {
-            push_unique(
-                &mut self.preface,
-                format!("That is for your report: {}.", claim.description),
-            );
+            push_unique(&mut self.preface, build_claim_reference(claim));
         }
         if is_refusal_overtaken {
             let text = format!(

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use super::Step;
 use super::doubts::Doubt;
-use super::state::{Confirmation, Notice, Phase, Topic, push_unique};
+use super::payout::{NOT_PAID, build_claim_reference};
+use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
 use crate::api::Claim;
 use crate::language::loss::{count_shared_subjects, find_shared_subjects, is_loss};
 use crate::language::{Rule, Utterance};
@@ -247,9 +248,16 @@ impl Step<'_> {
                 None => None,
             });
         if let Some(index) = index {
-            if state.is_awaiting_payout() || state.phase == Phase::VerifyingPolicy {
+            let answers_offer = state.payout == Payout::Offered && self.has_payout_result();
+            if state.is_awaiting_payout()
+                || state.phase == Phase::VerifyingPolicy
+                || (answers_offer && utterance.matches(Rule::LeadingYes))
+            {
                 self.remark = "Please ask me about that claim again after this request.".into();
                 return false;
+            } else if let Some(claim) = state.get_claim().filter(|_| answers_offer) {
+                self.preface
+                    .push(format!("{NOT_PAID} {}", build_claim_reference(claim)));
             }
             self.send_details();
             self.state.resume_claim(index);

@@ -1,6 +1,6 @@
 //! What the caller says must reach the right claim, whole.
 
-use kiln_agent::{Ending, Trigger};
+use kiln_agent::{ActionStatus, Ending, Trigger};
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
@@ -467,4 +467,41 @@ fn statement_before_an_approved_offer_is_not_repeated() {
     call.finish_action();
     call.say_turn("that's all");
     assert!(!call.get_last_reply().contains("has an offer"));
+}
+
+#[test]
+fn repeated_offer_names_its_claim_if_the_caller_talked_over_the_name() {
+    let mut call = start_call(&["my bike was stolen", REQUEST]);
+    call.interrupt_reply(1);
+    call.queue_result(ActionStatus::Withdrawn, String::new());
+    call.say_turn("thank you");
+    assert!(call.is_offering() && call.get_last_reply().contains(LOSS));
+}
+
+#[test]
+fn request_beside_another_item_on_a_redial_gets_the_question_about_the_claim() {
+    let text = format!("a storm blew tiles off my roof and {REQUEST}");
+    let call = start_call(&[]).redial().play_turns(&[POLICY_WORDS, &text]);
+    assert!(call.is_asking_for_confirmation());
+}
+
+#[test]
+fn goodbye_beside_a_yes_does_not_drop_the_separate_loss() {
+    for turns in [&["yes that's all"][..], &["yes maybe thanks bye", "yes"]] {
+        let call = start_call(&["my bike was stolen"]).play_turns(turns);
+        assert_eq!(call.count_facts("claim"), 2, "{turns:?}");
+    }
+}
+
+#[test]
+fn question_about_another_claim_does_not_close_an_offer_silently() {
+    for (text, expected) in [
+        ("yes and the other one too", "Is that right?"),
+        ("and the other one", "not been paid"),
+    ] {
+        let mut call = start_call(&["my bike was stolen", "yes", REQUEST]);
+        call.queue_result(ActionStatus::Withdrawn, String::new());
+        call.say_turn(text);
+        assert!(call.get_last_reply().contains(expected), "{text}");
+    }
 }

@@ -7,7 +7,7 @@ use rand::prelude::*;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
-const CORPORA: [&str; 10] = [
+const CORPORA: [&str; 11] = [
     include_str!("turns/first.txt"),
     include_str!("turns/second.txt"),
     include_str!("turns/third.txt"),
@@ -18,6 +18,7 @@ const CORPORA: [&str; 10] = [
     include_str!("turns/eighth.txt"),
     include_str!("turns/ninth.txt"),
     include_str!("turns/tenth.txt"),
+    include_str!("turns/eleventh.txt"),
 ];
 /// Marks a turn that still has an unintended consequence.
 const KNOWN_ISSUE_PREFIX: &str = "! ";
