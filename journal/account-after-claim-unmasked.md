@@ -4,7 +4,7 @@
 
 **Cause.** A keyword that ended the previous clause counted as the number's introduction.
 
-**Fix.** Once a card or an account has come up, only a name introduces a harmless number, as in "claim number" or "my mobile is".
+**Fix.** Once a card or an account has come up, only a name introduces a harmless number, as in "claim number" or "my mobile is". Other wording still passed, so a number of an account's eight digits is masked after any keyword, unless a label has it.
 
 **Cost.** More references are masked in such calls.
 

@@ -4,8 +4,8 @@
 
 **Cause.** `rsync --delete` mirrored the empty mount point.
 
-**Fix.** Each step first requires the archive's id, and that it equals the backup's. A failed step stops the rest.
+**Fix.** Each step first requires the archive's id, and that it equals the backup's. That alone still emptied it during a restore, which copies the id early, so the archive must also have all the backup's change lists. A failed step stops the rest.
 
-**Cost.** A new archive needs a new backup directory.
+**Cost.** A new archive, or one restored from an older backup, needs a new backup directory.
 
 **Test.** The finder's script, which runs the documented commands.

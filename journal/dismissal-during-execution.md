@@ -4,8 +4,8 @@
 
 **Cause.** The sequence shows that a request was sent, but not whether its attempt has ended.
 
-**Fix.** An execution holds a marker in the archive, and a dismissal is refused while there is one. Refusing by the release's age alone would also delay the usual dismissal after a failed attempt.
+**Fix.** An execution holds a marker in the archive, and a dismissal is refused while there is one. Deleting it after every attempt was wrong: a controller's crash ends the command while the request is in flight.
 
-**Cost.** Two more requests for each execution. An interrupted one blocks dismissal for 5 minutes.
+**Cost.** Two more requests for each execution. One without an answer blocks dismissal for 2 minutes.
 
-**Test.** `action_cannot_be_dismissed_while_an_execution_is_in_flight`.
+**Test.** `action_cannot_be_dismissed_while_an_execution_is_in_flight` and `action_cannot_be_dismissed_right_after_a_request_without_an_answer`.

@@ -455,13 +455,14 @@ components:
               result: { type: [string, "null"] }
     ErasureReport:
       type: object
-      required: [erased_calls, live_calls, unresolved_calls, unavailable_log_groups, damaged_objects]
+      required: [erased_calls, live_calls, unresolved_calls, unavailable_log_groups, damaged_objects, similar_callers]
       properties:
         erased_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
         live_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
         unresolved_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
         unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
         damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
+        similar_callers: { type: array, items: { type: string }, description: Other formats of the number that still have calls }
     Overview:
       type: object
       required: [call_capacity, ready_call_capacity, call_limit, sample_age_ms, problems, job_errors, undelivered_call_count, history, nodes, pools]

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::detail::{ActionState, decode_records, list_actions};
 use crate::index::{CallerNumber, Term};
-use crate::search::list_all_ids;
+use crate::search::{MAX_LIMIT, list_all_ids};
 use crate::tombstone::{keep_payment_records, redact_result};
-use crate::{AccessKind, Admin, Error};
+use crate::{AccessKind, Admin, CallQuery, Error};
 
 /// What to erase.
 #[derive(Clone, Debug, Deserialize)]
@@ -36,6 +36,8 @@ pub struct ErasureReport {
     pub unavailable_log_groups: Vec<u16>,
     /// A description of each damaged object that may hold more of the data.
     pub damaged_objects: Vec<String>,
+    /// The other formats in which calls have logged the number. They may be another caller's.
+    pub similar_callers: BTreeSet<String>,
 }
 
 impl ErasureReport {
@@ -45,6 +47,7 @@ impl ErasureReport {
             && self.unresolved_calls.is_empty()
             && self.unavailable_log_groups.is_empty()
             && self.damaged_objects.is_empty()
+            && self.similar_callers.is_empty()
     }
 }
 
@@ -112,7 +115,15 @@ impl Admin {
             record_access(call_id)?;
             self.erase_without_manifest(call_id, &mut report)?;
         }
-        self.index.refresh()?;
+        // The search also brings the index up to date.
+        let remaining = self.search_calls(&CallQuery {
+            caller: Some(caller.to_owned()),
+            limit: MAX_LIMIT,
+            ..Default::default()
+        })?;
+        report.similar_callers = (remaining.calls.into_iter().map(|call| call.caller))
+            .filter(|other| CallerNumber(other) != CallerNumber(caller))
+            .collect();
         Ok(report)
     }
 

@@ -6,15 +6,16 @@ use kiln_net::read_unix_ms;
 use crate::{Admin, Error};
 
 const COLLECTION: &str = "executions";
-/// The marker of an interrupted command expires after this time, which exceeds several attempts.
-const MARKER_LIFETIME_MS: u64 = 5 * 60_000;
+/// A request without an answer may be in flight for this long, which covers three attempts.
+const MARKER_LIFETIME_MS: u64 = 2 * 60_000;
 
 impl Admin {
-    /// Runs `execute` while [`Self::is_executing`] is true for `action_id`.
+    /// Runs `execute` while [`Self::is_executing`] is true for `action_id`. It stays true
+    /// until the marker expires if `execute` returns that its request may still be in flight.
     pub(crate) fn run_marked_execution(
         &self,
         action_id: &str,
-        execute: impl FnOnce() -> Result<(), Error>,
+        execute: impl FnOnce() -> Result<bool, Error>,
     ) -> Result<(), Error> {
         let name = format!(
             "{action_id}_{}_{:08x}",
@@ -23,10 +24,12 @@ impl Admin {
         );
         self.put_json(COLLECTION, &name, &())?;
         let result = execute();
-        if let Err(error) = self.reader.archive().delete_document(COLLECTION, &name) {
+        if !matches!(result, Ok(true))
+            && let Err(error) = self.reader.archive().delete_document(COLLECTION, &name)
+        {
             tracing::warn!(%error, action_id, "the execution counts as in progress until its marker expires");
         }
-        result
+        result.map(drop)
     }
 
     pub(crate) fn is_executing(&self, action_id: &str) -> Result<bool, Error> {

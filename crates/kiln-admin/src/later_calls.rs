@@ -16,7 +16,7 @@ use kiln_protocol::record::CloseReason;
 use kiln_protocol::record::record::Kind;
 
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records, list_actions};
-use crate::index::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
+use crate::index::{CallerNumber, LabelValue, NationalNumber, Term, build_summary, list_terms};
 use crate::masking::mask_labels;
 use crate::restore_guard::read_lost_calls;
 use crate::search::{build_id_bound, list_all_ids};
@@ -265,6 +265,29 @@ impl Admin {
         Ok(self
             .list_calls_that_forbid(actions)?
             .contains(&manifest.call_id))
+    }
+
+    /// Returns whether the execution of another call's parked action depends on what was said in `log`.
+    pub(crate) fn is_under_review(&self, log: &CallLog) -> Result<bool, Error> {
+        let summary = build_summary(&log.records);
+        let has_term = |term: Term| list_terms(&summary, false).any(|other| other == term);
+        let mut actions = Vec::new();
+        for call in self.find_all_calls(Term::Unresolved)?.calls {
+            let has_policy = |value: &String| has_term(Term::PolicyHash(hash_policy(value)));
+            let is_related = has_term(Term::Caller(CallerNumber(&call.caller)))
+                || NationalNumber::parse(&call.caller)
+                    .is_some_and(|number| has_term(Term::National(number.value)))
+                || (call.iter_all_labels()).any(|(key, value)| {
+                    has_term(Term::Label(key, LabelValue(value))) || has_policy(value)
+                });
+            if is_related && call.id != log.call_id {
+                let result =
+                    Error::collect_damage(self.read_call_actions(call.id), &mut Vec::new())?;
+                actions.extend(result.into_iter().flatten());
+            }
+        }
+        actions.retain(|action| action.state == ActionState::Parked);
+        Ok(self.list_calls_that_forbid(actions)?.contains(&log.call_id))
     }
 
     fn list_calls_that_forbid(

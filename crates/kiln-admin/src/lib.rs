@@ -26,6 +26,7 @@ mod recording;
 mod resolution;
 mod restore_guard;
 mod retention;
+mod retention_stamp;
 mod search;
 mod settings;
 mod tombstone;

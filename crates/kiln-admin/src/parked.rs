@@ -191,9 +191,7 @@ fn matches_search(call: &CallListing, text: &str) -> bool {
     let digits = text.trim_start_matches('0');
     call.id.to_string() == text
         || call
-            .labels
-            .values()
-            .chain(&call.replaced_label_values)
-            .any(|value| normalize_text(value) == text)
+            .iter_all_labels()
+            .any(|(_, value)| normalize_text(value) == text)
         || (digits.len() >= MIN_CALLER_DIGITS && normalize_text(&call.caller).ends_with(digits))
 }

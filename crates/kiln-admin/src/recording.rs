@@ -69,6 +69,7 @@ impl Admin {
             ranges.extend(has_untranscribed_late_frames(&records).then_some(late_index..u32::MAX));
             // An approver must hear whether the caller withdrew in speech that has no transcript.
             let review_frame = match role {
+                Role::Approver if self.is_under_review(&log)? => Some(0),
                 Role::Approver => self.find_review_frame(call_id, &records)?,
                 _ => None,
             };

@@ -141,7 +141,7 @@ impl Admin {
             {
                 Err(build_conflict(
                     &action,
-                    "an execution is in progress, or was interrupted in the last 5 minutes; check the external system after it",
+                    "an execution is in progress, or began in the last 2 minutes and got no answer; check the external system after it",
                 ))
             }
             (ActionState::Parked, Decision::Dismiss)
@@ -311,12 +311,13 @@ impl Admin {
         }
     }
 
+    /// Returns whether the request may still be in flight.
     fn execute_action(
         &self,
         action: &ActionDetail,
         resolution: &Resolution,
         tools: &dyn ToolRunner,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let agent = self.read_agent(action)?;
         // A stored release makes the action count as sent.
         let send_request = tools.connect(&agent)?;
@@ -340,13 +341,14 @@ impl Admin {
             ToolStatus::Rejected
                 if response.is_attempt_only() && (action.is_sent || !is_new_release) =>
             {
-                return Ok(());
+                return Ok(false);
             }
             ToolStatus::Rejected => EntryKind::Rejection,
-            ToolStatus::Retry | ToolStatus::NeedsOperator => return Ok(()),
+            ToolStatus::Retry => return Ok(true),
+            ToolStatus::NeedsOperator => return Ok(false),
         };
         self.append_entry(action, resolution, kind, Some(response.body))
-            .map(drop)
+            .map(|_| false)
     }
 
     /// Returns the agent of the action's call, in the version that planned the action.
@@ -407,7 +409,7 @@ impl Admin {
             && self.may_lack_later_calls(action.call_id)?
             && !resolution.is_verified_unapplied
         {
-            "later calls may have refused or paid it, and were lost when the archive was restored, \
+            "later calls may have refused or paid it, and were lost with a log group or when the archive was restored, \
              or erased while they or it were unreadable, as when its log group was unreachable; check with \
              the caller and the external system, then state that the action is verified as unapplied".to_owned()
         } else if (action.is_sent || action.needs_external_deduplication())

@@ -31,7 +31,7 @@ const ROLLBACK: &str = "rollback-";
 const UNCHECKED_ERASURE: &str = "unchecked-";
 /// Precedes a call whose actions were unreadable during an erasure of other calls.
 const UNCHECKED_CALL: &str = "unchecked-call-";
-/// Precedes the time before which any call may have been followed by an unreadable, erased one.
+/// Precedes the time before which any call may have been followed by one that was erased or given up unread.
 const UNCHECKED_BEFORE: &str = "unchecked-before-";
 /// The collection and the name of a document that is rewritten after each restore.
 const RESTORE_STAMP: &str = "restore";
@@ -151,6 +151,11 @@ impl RestoreGuard {
     /// Records the erasure of the unreadable call `call_id`, which may forbid any earlier action.
     pub(crate) fn record_unreadable_erasure(&self, call_id: CallId) -> Result<(), Error> {
         let unix_ms = kiln_net::read_unix_ms().min(call_id.unix_ms() + MAX_START_LEAD_MS);
+        self.record_unchecked_loss(unix_ms)
+    }
+
+    /// Records the loss of unread calls, which may forbid the actions of calls that began by `unix_ms`.
+    pub fn record_unchecked_loss(&self, unix_ms: u64) -> Result<(), Error> {
         self.record_decision(&format!("{UNCHECKED_BEFORE}{unix_ms}"), Vec::new())
     }
 
@@ -218,6 +223,7 @@ impl RestoreGuard {
                     write_rollback(&directory)?;
                 }
             }
+            crate::retention_stamp::create_stamp(&self.archive)?;
             write_file(&directory, REPLICA_FILE, &[])?;
         }
         Ok(())

@@ -135,6 +135,7 @@ impl Admin {
             if let Some(newest) = manifests.first() {
                 (self.restore_guard)
                     .record_unchecked_erasure(unavailable_groups, newest.call_id)?;
+                crate::retention_stamp::advance_stamp(archive)?;
                 archive.erase_manifests(
                     RETENTION_STREAM,
                     &manifests,
@@ -146,8 +147,8 @@ impl Admin {
         }
     }
 
-    /// Returns whether the oldest expired call of a pack is still not erased. A backup that is copied
-    /// over the archive brings calls back without a change that the index could follow.
+    /// Returns whether the oldest expired call of a pack is still not erased. A backup of release
+    /// 0.2.0 has no retention stamp, so copying it over the archive brings calls back unnoticed.
     fn has_restored_call(
         &self,
         pack_ids: &[ObjectId],

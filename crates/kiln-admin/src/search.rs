@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
-use kiln_archive::CallSummary;
+use kiln_archive::{CallSummary, ReplacedLabel};
 use kiln_log::LiveCalls;
 use kiln_protocol::CallId;
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use crate::index::{CallerNumber, LabelValue, MAX_UNIX_MS, NationalNumber, Term, 
 use crate::masking::{mask_call_labels, mask_summary};
 use crate::{Admin, Error, Role, to_timestamp, to_unix_ms};
 
-const MAX_LIMIT: u32 = 100_000;
+pub(crate) const MAX_LIMIT: u32 = 100_000;
 /// A listing costs the replicas time for each call, so it is reused for this long for each call:
 /// 4 s at 40,000 calls.
 const LIVE_CACHE_TIME_PER_CALL: Duration = Duration::from_micros(100);
@@ -95,9 +95,9 @@ pub struct CallListing {
     pub caller: String,
     /// The labels of the call's plans.
     pub labels: BTreeMap<String, String>,
-    /// The values that later plans replaced.
+    /// The labels that later plans replaced.
     #[serde(skip)]
-    pub(crate) replaced_label_values: Vec<String>,
+    pub(crate) replaced_labels: Vec<ReplacedLabel>,
     /// Number of caller turns.
     pub turn_count: u32,
     /// An action waits for an operator.
@@ -107,6 +107,11 @@ pub struct CallListing {
 }
 
 impl CallListing {
+    pub(crate) fn iter_all_labels(&self) -> impl Iterator<Item = (&String, &String)> {
+        let replaced = (self.replaced_labels.iter()).map(|label| (&label.key, &label.value));
+        self.labels.iter().chain(replaced)
+    }
+
     pub(crate) fn new(
         id: CallId,
         state: CallState,
@@ -123,9 +128,7 @@ impl CallListing {
                 .map(|_| format_enum_name(summary.close_reason().as_str_name())),
             caller: summary.caller_number,
             labels: summary.labels,
-            replaced_label_values: Vec::from_iter(
-                summary.replaced_labels.into_iter().map(|label| label.value),
-            ),
+            replaced_labels: summary.replaced_labels,
             turn_count: summary.turn_count,
             has_parked_action: summary.has_parked_action,
         }

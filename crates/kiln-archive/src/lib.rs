@@ -52,7 +52,7 @@ pub use restore::RestoreLoss;
 pub use settings::{S3Settings, Secret, Settings};
 pub use slots::SlotOwner;
 pub use store::Archive;
-pub use summary::{CallSummary, hash_policy};
+pub use summary::{CallSummary, ReplacedLabel, hash_policy};
 pub use verify::Verification;
 pub use worker::ArchiveWorker;
 

@@ -222,13 +222,7 @@ struct Entry {
 
 impl From<Manifest> for Entry {
     fn from(manifest: Manifest) -> Self {
-        let mut summary = CallSummary::from_records(&manifest.records);
-        mask_summary(&mut summary);
-        // A hang-up can precede the lookup.
-        if summary.policy_hashes.is_empty() {
-            let records = crate::detail::decode_records(&manifest.records).unwrap_or_default();
-            list_possible_policies(&records).for_each(|digits| summary.add_policy(&digits));
-        }
+        let summary = build_summary(&manifest.records);
         Self {
             call_id: manifest.call_id,
             frame_count: manifest.frame_count,
@@ -236,6 +230,18 @@ impl From<Manifest> for Entry {
             summary,
         }
     }
+}
+
+/// Returns the summary from which a call's terms derive.
+pub(crate) fn build_summary(records: &[kiln_archive::LoggedRecord]) -> CallSummary {
+    let mut summary = CallSummary::from_records(records);
+    mask_summary(&mut summary);
+    // A hang-up can precede the lookup.
+    if summary.policy_hashes.is_empty() {
+        let records = crate::detail::decode_records(records).unwrap_or_default();
+        list_possible_policies(&records).for_each(|digits| summary.add_policy(&digits));
+    }
+    summary
 }
 
 /// Inserts `entry`. Only an erasure replaces an existing row, so a stale read cannot undo one.

@@ -18,6 +18,7 @@ pub(super) const GENERATION: &str = "generation";
 /// Precedes a stream's name. From the list with this index on, its calls are indexed or pending.
 const FIRST_READ_LIST: &str = "first_read_list:";
 const LISTS_PER_READ: u64 = 256;
+const RETENTION_STAMP: &str = "retention_stamp";
 const RESTORE_STAMP: &str = "restore_stamp";
 /// With more unread lists, listing only what a search needs is faster.
 const MAX_UNREAD_LISTS: u64 = 5000;
@@ -53,6 +54,16 @@ impl SearchIndex {
                 apply_changes(connection, &Changes::UnknownAdditions)
             })?;
             self.set_cursor(RESTORE_STAMP, stamp)?;
+        }
+        let (stamp, known_stamp) = (
+            crate::retention_stamp::read_stamp(&self.archive)?,
+            self.get_cursor(RETENTION_STAMP)?,
+        );
+        if stamp < known_stamp {
+            self.clear()?;
+        }
+        if stamp != known_stamp {
+            self.set_cursor(RETENTION_STAMP, stamp)?;
         }
         self.read_streams()?;
         let call_ids: Vec<CallId> = (self.connection.lock())

@@ -31,6 +31,7 @@ const PLACEHOLDER: &str = "[masked]";
 const MIN_PAYMENT_DIGITS: usize = 3;
 /// The length of a sort code.
 const MIN_UNEXPLAINED_DIGITS: usize = 6;
+const ACCOUNT_DIGITS: usize = 8;
 /// Shorter parts of a secret occur in other numbers by chance.
 const MIN_FRAGMENT_DIGITS: usize = 4;
 /// Fields of the API that hold no speech. Every other string is masked, so a new field is safe by default.
@@ -207,6 +208,8 @@ impl Mask {
             _ if self.explained_numbers.contains(&digits) => return false,
             Topic::PossiblePayment => MIN_PAYMENT_DIGITS,
             Topic::Unknown | Topic::Quantity => MIN_UNEXPLAINED_DIGITS,
+            // No wording rules out that the keyword belongs to another clause.
+            Topic::Public if digits.len() == ACCOUNT_DIGITS => ACCOUNT_DIGITS,
             Topic::Public => MIN_CARD_DIGITS,
         };
         digits.len() >= min_length || (!digits.is_empty() && is_card_number(&number.digits))

@@ -258,7 +258,7 @@ pub(super) fn ends_with_public_name(words: &[String]) -> bool {
         return false;
     };
     let is_any = |list, word: Option<&String>| word.is_some_and(|word| is_listed(list, word));
-    is_any("number no me us", words.get(index + 1))
+    is_any("number me us", words.get(index + 1))
         || (is_any("my our", words[..index].last()) && is_any("is s", words.get(index + 1)))
 }
 

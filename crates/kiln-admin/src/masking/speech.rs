@@ -15,8 +15,7 @@ use super::numbers::{
 /// Groups of digits within this many words of each other may be one number, said with interruptions.
 const MAX_INTERRUPTION_WORDS: usize = 12;
 const MIN_GROUP_DIGITS: usize = 3;
-/// The length of an account number.
-const MIN_INTERRUPTED_DIGITS: usize = 8;
+const MIN_INTERRUPTED_DIGITS: usize = super::ACCOUNT_DIGITS;
 
 pub(super) struct SpokenNumber {
     pub number: Number,

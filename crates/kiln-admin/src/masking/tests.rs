@@ -356,7 +356,11 @@ fn after_an_account_came_up_only_a_name_explains_a_number() {
         ("and the claim number is", false),
         ("and call me back on", false),
     ] {
-        let masked = mask_dialogue(&format!("{start} {text} 71936258"));
+        assert!(
+            mask_dialogue(&format!("well {text} 71936258")).ends_with('#'),
+            "{text}"
+        );
+        let masked = mask_dialogue(&format!("{start} {text} 7193625804"));
         assert_eq!(masked.ends_with('#'), is_masked, "{masked}");
     }
 }

@@ -307,3 +307,25 @@ fn erasure_removes_the_tool_result_of_a_resolved_action_and_keeps_its_audit_reco
         );
     }
 }
+
+#[test]
+fn erasure_is_incomplete_while_the_number_is_logged_in_another_format() {
+    let calls = [
+        (1, "+447700900123"),
+        (2, "07700900123"),
+        (3, "+17700900123"),
+    ]
+    .map(|(index, caller)| {
+        let mut call = make_call(index, 1, ActionStatus::Succeeded);
+        call.caller = caller.to_owned();
+        call
+    });
+    let (_fixture, admin) = create_admin(&calls);
+    let report = admin.erase_caller(&calls[0].caller).unwrap();
+    assert_eq!(
+        (report.is_complete(), report.erased_calls),
+        (false, vec![calls[0].id])
+    );
+    admin.erase_caller(&calls[1].caller).unwrap();
+    assert!(admin.erase_caller(&calls[0].caller).unwrap().is_complete());
+}

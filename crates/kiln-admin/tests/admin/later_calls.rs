@@ -496,3 +496,15 @@ fn action_is_found_by_a_label_that_its_call_replaced() {
     let actions = admin.list_parked_actions(&query).unwrap().actions;
     assert!(actions.iter().map(|action| &action.id).eq([&id]));
 }
+
+#[test]
+fn action_cannot_be_dismissed_right_after_a_request_without_an_answer() {
+    let (fixture, admin) = create_admin(&[]);
+    let (_, id) = park_approval(&fixture, 1);
+    let tools = Toolbox::default().with_tool("pay", async |_| ToolOutcome::Retry);
+    let results = ["execute", "dismiss", "confirm"].map(|decision| {
+        let json = serde_json::json!({ "decision": decision, "operator": "test", "is_verified_unapplied": true });
+        (admin.resolve_action(&id, &serde_json::from_value(json).unwrap(), &tools)).is_ok()
+    });
+    assert_eq!(results, [true, false, true]);
+}

@@ -88,3 +88,22 @@ fn batch_report_masks_a_rejection_for_an_approver() {
         );
     }
 }
+
+#[test]
+fn approver_hears_the_untranscribed_speech_of_a_redial_while_it_needs_a_review() {
+    let mut calls = [2, 3].map(|index| make_call(index, 0, ActionStatus::Succeeded));
+    calls[0].caller = "07700900001".to_owned();
+    let (fixture, admin) = create_admin(&calls);
+    let (parked, _) = crate::later_calls::park_approval(&fixture, 1);
+    let list_audible = |role| {
+        calls.each_ref().map(|call| {
+            let [whole, masked] = [Role::Administrator, role]
+                .map(|role| admin.build_recording(call.id, role).unwrap());
+            whole == masked
+        })
+    };
+    assert_eq!(list_audible(Role::Approver), [true, false]);
+    assert_eq!(list_audible(Role::Listener), [false, false]);
+    crate::damage::dismiss_actions(&admin, parked.id);
+    assert_eq!(list_audible(Role::Approver), [false, false]);
+}

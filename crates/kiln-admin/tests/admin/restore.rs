@@ -683,3 +683,21 @@ fn retention_erases_a_call_again_after_a_backup_is_copied_over_the_archive() {
         fixture.restore_backup(true);
     }
 }
+
+#[test]
+fn search_finds_an_expired_call_that_was_copied_back_from_a_backup() {
+    let calls = [make_call(1, 48, ActionStatus::Succeeded)];
+    let (fixture, admin) = create_admin(&calls);
+    fixture
+        .create_guard("replica")
+        .inspect_unknown_archive()
+        .unwrap();
+    fixture.create_backup();
+    fixture.delete_from_backup("parked/complete");
+    assert_eq!(admin.erase_before(kiln_net::read_unix_ms()).unwrap(), 1);
+    fixture.restore_backup(true);
+    assert_eq!(
+        admin.erase_caller(&calls[0].caller).unwrap().erased_calls,
+        [calls[0].id]
+    );
+}

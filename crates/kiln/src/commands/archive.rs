@@ -87,6 +87,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             );
             let guard =
                 kiln_admin::RestoreGuard::new(reader.archive().clone(), &config.get_data_path(""));
+            guard.record_unchecked_loss(kiln_net::read_unix_ms())?;
             for slot in 0..ZONE_COUNT as u8 {
                 reader.archive().deactivate_slot(group, slot)?;
                 guard.record_slot_removal(group, slot)?;

@@ -260,6 +260,11 @@ fn erase_calls(admin: &Admin, target: &ErasureTarget, operator: &str) -> Result<
             "warning: call {call_id} has a parked action, or forbids one of an earlier call; resolve it, then repeat the command"
         );
     }
+    for number in &report.similar_callers {
+        eprintln!(
+            "warning: calls from {number:?} remain; if that is the same caller, repeat the command with it"
+        );
+    }
     for call_id in &report.live_calls {
         eprintln!("warning: call {call_id} is not archived yet; repeat the command after it ends");
     }
