@@ -21,6 +21,8 @@ const WORKER_BATCH_COUNT: usize = 10;
 /// The texts of `rustls` for a certificate that is refused, and for one that has expired.
 const INVALID_CERTIFICATE: &str = "invalid peer certificate";
 const EXPIRED_CERTIFICATE: &str = "certificate expired";
+/// From a listener's refusal of a process with another cluster id.
+const OTHER_CLUSTER: &str = "belongs to another cluster";
 
 impl Cluster {
     /// Lists the nodes of `host`, or all nodes.
@@ -104,10 +106,25 @@ impl Cluster {
         Ok(())
     }
 
-    /// Fails if a restart would cut `nodes` off from their peers, whose certificate is still valid.
-    pub fn check_authority(&self, nodes: &[&NodeSpec]) -> Result<()> {
+    /// Fails if a restart would cut `nodes` off from the archive, or from peers that are still valid.
+    pub fn check_rejoining(&self, nodes: &[&NodeSpec]) -> Result<()> {
         let status = self.fetch_status()?;
+        let archive = self.config.load_archive_settings()?;
+        ensure!(
+            !status.members.is_empty()
+                || !self
+                    .nodes
+                    .iter()
+                    .any(|node| has_failure(&status, node, OTHER_CLUSTER)),
+            "the nodes run with another archive or archive path; stop the whole cluster to change it"
+        );
         for node in nodes {
+            ensure!(
+                node.kind.role() != Role::Log || archive.s3.is_some() || !archive.is_unmounted(),
+                "{} is not mounted, so {} could not start again",
+                archive.directory.display(),
+                node.name
+            );
             ensure!(
                 !has_failure(&status, node, INVALID_CERTIFICATE)
                     || has_failure(&status, node, EXPIRED_CERTIFICATE)
@@ -118,6 +135,24 @@ impl Cluster {
             );
         }
         Ok(())
+    }
+
+    /// Makes the supervisor apply the file, and waits until it has replaced the console's process.
+    pub fn reload_supervisor(&self, supervisor_pid: Pid, host: Option<&str>) -> Result<()> {
+        let mut consoles = self.list_host_nodes(host);
+        consoles.retain(|node| node.kind == NodeKind::Console);
+        let old_pids = Vec::from_iter(consoles.iter().filter_map(|node| self.find_pid(node)));
+        rustix::process::kill_process(supervisor_pid, Signal::HUP)?;
+        self.wait_for_nodes(
+            PEER_TIMEOUT,
+            || Ok(()),
+            |_, node| {
+                !consoles.contains(&node)
+                    || self
+                        .find_pid(node)
+                        .is_none_or(|pid| !old_pids.contains(&pid))
+            },
+        )
     }
 
     /// Waits until `nodes` have started. A new log replica only has to answer, because it is not
@@ -141,8 +176,21 @@ impl Cluster {
         report: impl FnMut(&[&NodeSpec]),
     ) -> Result<()> {
         self.check_moved_nodes(host)?;
-        self.check_authority(&self.list_host_nodes(host))?;
-        self.restart_listed_nodes(host, &self.list_host_nodes(host), report)
+        self.check_rejoining(&self.list_host_nodes(host))?;
+        self.restart_listed_nodes(host, &self.list_host_nodes(host), report)?;
+        self.check_releases(host)
+    }
+
+    /// Fails if another release has started a node of `host`.
+    fn check_releases(&self, host: Option<&str>) -> Result<()> {
+        for node in self.list_host_nodes(host) {
+            ensure!(
+                self.config.load_startup_settings(&node.name) != Some(None),
+                "{} still runs another release, because the supervisor starts that binary; restart the service, or run `kiln cluster down` and `up`",
+                node.name
+            );
+        }
+        Ok(())
     }
 
     /// Drains and restarts `nodes`, which the supervisor of `host` runs. `report` receives each step.

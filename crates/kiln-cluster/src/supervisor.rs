@@ -225,8 +225,7 @@ impl Supervisor {
             self.add_node(node, LaunchOptions::default());
         }
         let removed_names = Vec::from_iter(removed_names);
-        let previous_file =
-            std::mem::replace(&mut self.lock_state().config.file, config.file.clone());
+        let previous_file = std::mem::replace(&mut self.lock_state().config, config.clone()).file;
         self.update_processes(&removed_names, |process| {
             if matches!(process.node.kind, NodeKind::Log { .. })
                 && process.start_at.is_some()

@@ -137,8 +137,8 @@ pub fn ensure_same_file(config: &ClusterConfig, host: Option<&str>) -> Result<()
     if let Some(Ok(running)) = path.map(|path| ClusterConfig::load_unchecked(&path)) {
         ensure!(
             running.path == config.path
-                || running.compute_file_digest()? == config.compute_file_digest()?,
-            "the nodes read {}, which differs from {}; change that file",
+                || running.compute_resolved_digest()? == config.compute_resolved_digest()?,
+            "the nodes read {}, whose settings or named files differ from those of {}; change that file",
             running.path.display(),
             config.path.display()
         );

@@ -42,7 +42,7 @@ pub(crate) fn negotiate_version(
 }
 
 /// Ids take precedence, because one path can hold different mounts, and one mount different paths.
-fn is_same_cluster(left: &ClusterId, right: &ClusterId) -> bool {
+pub fn is_same_cluster(left: &ClusterId, right: &ClusterId) -> bool {
     match left.archive_id.zip(right.archive_id) {
         Some((left, right)) => left == right,
         None => left.archive_location == right.archive_location,

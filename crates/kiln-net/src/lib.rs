@@ -40,6 +40,7 @@ pub use blocking::{BlockingConnection, fetch_statuses};
 pub use cpu_sampler::CpuSampler;
 pub use error::Error;
 pub use handle::NodeHandle;
+pub use handshake::is_same_cluster;
 pub use kiln_protocol::ConnectionId;
 pub use mio;
 pub use node::Node;

@@ -43,6 +43,16 @@ impl ClusterConfig {
         (u64::from_str_radix(id, 16).ok()).filter(|_| settings.directory == Path::new(path))
     }
 
+    /// Returns whether the nodes of the two files would accept each other.
+    pub(super) fn has_same_cluster_id(&self, other: &Self) -> bool {
+        self.path == other.path
+            || (self
+                .load_cluster_id()
+                .ok()
+                .zip(other.load_cluster_id().ok()))
+            .is_some_and(|(left, right)| kiln_net::is_same_cluster(&left, &right))
+    }
+
     /// Sends no request to S3: a node must start during an outage, and gateways need no credentials.
     pub(crate) fn load_cluster_id(&self) -> Result<ClusterId> {
         let settings = self.load_archive_settings()?;

@@ -62,13 +62,24 @@ impl ClusterConfig {
         Ok(xxh3_64(table.to_string().as_bytes()) as u32)
     }
 
+    /// Hashes all settings, with what their paths lead to on this host.
+    pub(crate) fn compute_resolved_digest(&self) -> Result<u64> {
+        Ok(self.hash_settings(&Table::try_from(&self.file)?).digest())
+    }
+
+    fn hash_settings(&self, table: &Table) -> Xxh3 {
+        let mut hasher = Xxh3::new();
+        hasher.update(table.to_string().as_bytes());
+        hasher.update(self.get_data_path("").as_os_str().as_encoded_bytes());
+        self.hash_named_files(table, &mut hasher);
+        hasher
+    }
+
     /// Hashes the settings and files that a node of `kind` reads only when it starts.
     pub(crate) fn compute_startup_digest(&self, kind: NodeKind) -> Result<String> {
         let mut table = Table::try_from(&self.file)?;
         table.retain(|key, _| is_read_at_startup(kind, key));
-        let mut hasher = Xxh3::new();
-        hasher.update(table.to_string().as_bytes());
-        self.hash_named_files(&table, &mut hasher);
+        let mut hasher = self.hash_settings(&table);
         if is_read_at_startup(kind, "claims") {
             hasher.update(&self.get_claims_concurrency_limit().to_le_bytes());
             let counts = self
@@ -135,6 +146,14 @@ impl ClusterConfig {
                 }
                 Value::String(path) if key == "tls_directory" => {
                     kiln_net::Tls::list_files(path.as_ref()).to_vec()
+                }
+                Value::String(path) if key == "directory" => {
+                    hasher.update(
+                        self.resolve_path(path.as_ref())
+                            .as_os_str()
+                            .as_encoded_bytes(),
+                    );
+                    continue;
                 }
                 _ => continue,
             };

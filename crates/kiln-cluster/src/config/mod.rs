@@ -69,13 +69,13 @@ impl ClusterConfig {
     }
 
     /// Returns the path from which to load the file again. It follows a symbolic link that a
-    /// deployment has switched, unless that would move the data directory.
+    /// deployment has switched, unless that would move the data directory or change the cluster's id.
     pub fn find_current_path(&self) -> &Path {
         let has_same_data = |path: &&Path| {
             Self::load_unchecked(path).is_ok_and(|current| {
                 let [new, old] =
                     [&current, self].map(|config| config.get_data_path("").canonicalize().ok());
-                new == old
+                new == old && self.has_same_cluster_id(&current)
             })
         };
         (self.file.source_path.as_deref().filter(has_same_data)).unwrap_or(&self.path)

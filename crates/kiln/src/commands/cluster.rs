@@ -146,12 +146,14 @@ fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
     check_node_environment(&cluster.config, host)?;
     cluster.check_moved_nodes(host)?;
     let outdated_nodes = cluster.list_outdated_nodes(host)?;
-    cluster.check_authority(&outdated_nodes)?;
-    let added_nodes = cluster.list_stopped_nodes(host);
-    kill_process(supervisor_pid, Signal::HUP)?;
+    cluster.check_rejoining(&outdated_nodes)?;
+    let mut starting_nodes = cluster.list_host_nodes(host);
+    starting_nodes.retain(|node| node.kind == kiln_cluster::NodeKind::Console);
+    starting_nodes.extend(cluster.list_stopped_nodes(host));
+    cluster.reload_supervisor(supervisor_pid, host)?;
     println!("Added nodes are starting and removed nodes are draining.");
     cluster.restart_listed_nodes(host, &outdated_nodes, print_restart)?;
-    cluster.wait_until_started(&added_nodes, READY_TIMEOUT)
+    cluster.wait_until_started(&starting_nodes, READY_TIMEOUT)
 }
 
 /// Nodes inherit the supervisor's environment, so the settings must be valid without the other variables.

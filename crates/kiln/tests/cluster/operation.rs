@@ -434,3 +434,54 @@ fn reload_follows_a_switched_directory_link_and_refuses_another_file() {
             == 3
     });
 }
+
+#[test]
+fn node_rejoins_after_a_switched_link_changed_the_default_archives_path() {
+    let directory = ClusterDirectory::new();
+    let run_script = |script| crate::storage::run_script(&directory, script);
+    run_script("mkdir first data; ln -s first .kiln; ln -s ../data first/data");
+    directory.read_output("cluster up --calls=4");
+    run_script("cp -a first second; ln -sfn second .kiln");
+    let pid = read_pid(&directory, "controller-z0m0-0");
+    kill_process(pid, Signal::KILL).unwrap();
+    wait_until(|| {
+        test_kill_process(pid).is_err()
+            && directory
+                .run_command("cluster status --config=first/cluster.toml")
+                .status
+                .success()
+    });
+}
+
+#[test]
+fn reload_returns_only_after_the_console_has_restarted() {
+    let directory = start_cluster();
+    let pid = read_pid(&directory, "console-z0m0-0");
+    directory.read_output("cluster reload");
+    assert_ne!(read_pid(&directory, "console-z0m0-0"), pid);
+}
+
+#[test]
+fn node_restarts_after_the_previous_release_is_deleted() {
+    let directory = ClusterDirectory::new();
+    let run_script = |script| crate::storage::run_script(&directory, script);
+    run_script(
+        "mkdir first data shared; touch shared/kiln-archive; ln -s first .kiln; ln -s ../data first/data; echo old > first/token",
+    );
+    directory.read_output(&format!(
+        "cluster up --calls=4 --set=archive.directory={}/shared --set=gateway.twilio.auth_token_file=token",
+        directory.0.path().display()
+    ));
+    run_script("cp -a first second; echo new > second/token");
+    let output = directory.run_command("cluster reload --config=second/cluster.toml");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("named files"),
+        "{output:?}"
+    );
+    run_script("ln -sfn second .kiln");
+    directory.read_output("cluster reload");
+    run_script("rm -r first");
+    let pid = read_pid(&directory, "controller-z0m0-0");
+    kill_process(pid, Signal::KILL).unwrap();
+    wait_until(|| test_kill_process(pid).is_err() && read_status(&directory).0);
+}

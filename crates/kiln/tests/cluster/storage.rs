@@ -396,3 +396,49 @@ fn open_call_whose_lookup_of_the_policy_is_being_retried_needs_a_review() {
     let output = read_incomplete_output(&directory, &command);
     assert!(output.contains(&redial_id), "{output}");
 }
+
+#[test]
+fn payout_needs_verification_after_a_log_group_is_forgotten() {
+    let directory = extract_released_data("0.2.0");
+    directory.read_output("cluster up --calls=4");
+    wait_until(|| {
+        let output = directory.run_command("calls list");
+        String::from_utf8_lossy(&output.stdout)
+            .matches("archived")
+            .count()
+            == 4
+    });
+    let config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
+    let archive = Archive::open(&config.load_archive_settings().unwrap()).unwrap();
+    (0..3).for_each(|slot| archive.activate_slot(1, slot).unwrap());
+    directory.read_output("archive forget-group 1 --yes");
+    let command = format!(
+        "actions resolve {} --execute --operator=test --reviewed-audio",
+        directory.read_json("actions list")["actions"][1]["id"]
+            .as_str()
+            .unwrap()
+    );
+    let output = read_incomplete_output(&directory, &command);
+    assert!(output.contains("later calls may have refused"), "{output}");
+}
+
+#[test]
+fn no_node_is_restarted_onto_a_missing_or_different_archive() {
+    let directory = ClusterDirectory::new();
+    run_script(&directory, "mkdir shared; touch shared/kiln-archive");
+    let path = directory.0.path().display();
+    directory.read_output(&format!(
+        "cluster up --calls=4 --set=archive.directory={path}/shared"
+    ));
+    let assert_refused = |cause| {
+        let output = directory.run_command("cluster restart");
+        assert!(
+            output.stdout.is_empty() && String::from_utf8_lossy(&output.stderr).contains(cause),
+            "{output:?}"
+        );
+    };
+    run_script(&directory, "mv shared/kiln-archive .");
+    assert_refused("is not mounted");
+    crate::operation::edit_file(&directory, |file| file.archive.clear());
+    assert_refused("another archive");
+}
