@@ -22,7 +22,10 @@ Debug builds, `peak` with `--duration-scale 0.7`, one run a row, on a machine wi
 | All nodes 1.5, 2,000 over SIP | Before | 512 | 66% | 62% |
 | | After | 221 | 11% | 0.4% |
 
-Those runs used version 1 of control groups. Version 2 is tested only with files that imitate it.
+A quota of 3 cores for 400 SIP calls, which use 1.4, refused none. An earlier such run refused 248 and stuttered without any throttling: like those in the
+table, its group had the weight of one process among the compilers.
+
+All runs used version 1 of control groups. Version 2 is tested only with files that imitate it.
 
 **Rejected.** The lower minimum and the rule for peaks do not apply to late passes or busy cores. With few calls, those look the same
 on a starved machine as on a noisy one, where they would refuse calls that fit.

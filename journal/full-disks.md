@@ -13,7 +13,8 @@
 **Cost.** Those recordings lack the agent's channel for that time. Its words stay in the records, and `log_omitted_agent_frames_total` counts the frames.
 
 **Open.** If the callers' audio alone exceeds the free space, as with 1,000 calls here, it cannot be acknowledged and the calls drop. Admission prevents that only
-if the space was not taken away afterwards.
+if the space was not taken away afterwards. No fix is possible: with the archive down and the disks full, nothing durable can take a frame, and a call
+that continued without its log would break the promises about frames and actions.
 
 **Tests.** `last_disk_space_of_an_archive_outage_is_kept_for_the_entries`, `appends_use_all_of_a_small_file_system_but_the_reserve`,
 `known_issue_admitted_calls_continue_once_the_journals_are_full`.

@@ -17,7 +17,9 @@ to its journal, once. Nothing more is archived during the outage, so that costs 
 **Open.** If all three processes crash before they notice the outage, within about 2 s, only the archive has the frames.
 
 **Rejected.** Keeping open utterances on disk. The longest utterance of any call would keep every segment in use, and a copy in the
-checkpoints would write half of the audio twice.
+checkpoints would write half of the audio twice. Either also lengthens the replay at every start. By calculation, an utterance of 30 s keeps 8 GB
+at 20,000 calls, where the working set is planned at 4 GB, and two minutes keep 34 GB. Calls wait for that replay after a power loss, or a restart with a zone lost, and
+are dropped after 10 s. Those faults are likelier than this one, which needs an archive outage, three crashes and a takeover together, and loses no data.
 
 **An earlier attempt** was undone because `parts_are_deferred_while_syncs_are_slow` failed. That test had passed by accident: its disks caught up
 every 300 ms, which allows uploads, and only the eviction that its seed chose delayed them. Its disks now stay behind, and it runs eight seeds.

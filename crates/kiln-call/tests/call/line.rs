@@ -209,6 +209,19 @@ fn gap_over_the_end_of_the_last_word_keeps_only_a_protected_wait() {
 }
 
 #[test]
+#[should_panic(expected = "the agent started in a protected pause")]
+fn known_issue_pause_after_a_digit_that_a_gap_hid_is_not_interrupted() {
+    let mut session = Session::start_after_greeting();
+    // The line loses the first three digits of the policy number.
+    session.send_frames(Silence, CallerFrame::LOST, 1_100);
+    let latency_ms = session.wait_for_agent();
+    assert!(
+        latency_ms >= 4_000,
+        "the agent started in a protected pause, after {latency_ms} ms"
+    );
+}
+
+#[test]
 fn number_with_a_gap_gets_the_long_wait() {
     for remainder in [
         "two six three seven eight nine zero",
