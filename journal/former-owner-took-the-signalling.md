@@ -9,4 +9,7 @@
 
 **Rejected.** Always omitting `Contact` without a lease: the test's carrier requires the header, as real ones may.
 
-**Test.** `former_owner_does_not_refresh_the_target_with_its_answer_to_an_update`.
+**Failed attempt.** The first fix waited in the dialog's task. A second independent test found that this delayed an `INFO` key past a hold, which paid.
+Only the response waits now. That test also found the same fault for a transfer's final `NOTIFY`, which now gets 500 from a former owner.
+
+**Test.** `update_that_waits_for_a_controller_delays_no_later_request`, `former_owner_does_not_refresh_the_target_with_its_answer_to_an_update`.

@@ -12,6 +12,9 @@ tests and their mocks, so the gateway is unchanged and the fixes cost nothing.
 | `adopter_of_a_continuous_stream_...` and three other adoption tests | They waited for any change of the carrier state, which could be the save of the first answer. | Wait for the expected field. |
 | `gateway_with_slow_links_hands_over_...` | The mock controller moved the call at the first slow report, which a pause causes too, before the gateway refused calls. | The mock waits for 1 s of slow reports. |
 | Twilio tests that post the voice webhook themselves | A CPU-starved gateway answers 503. | Retry, as Twilio does. |
+| `gateway_with_one_silent_call_...` | A pause of 2.5 s rightly fails a probe. | Repeat the six answers until a round has no verdict. |
+| `recording_session_ends_...` | It sent exactly the 100 packets that it needs. | Send 110. |
+| SIP tests that wait for the apology | After a pause, a gateway apologizes only if a packet is recent. | Repeat the packet every second. |
 
 The tests run in real time. A gateway whose iterations take over 40 ms declines adoptions by design, so they still need
 CPUs that are not heavily oversubscribed.

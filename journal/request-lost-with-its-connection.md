@@ -5,6 +5,9 @@ dropped a working call, a transfer failed after 32 s, and a BYE never arrived.
 
 **Cause.** A transaction on a reliable transport is not retransmitted, and it ignored the end of its connection.
 
-**Fix.** The same request is sent on a new connection, at most twice for each response. Its branch is unchanged, so a carrier that got the first treats it as a retransmission.
+**Fix.** The same request is sent on a new connection, with an attempt every 500 ms. A connection also fails if its data is unacknowledged for 10 s.
+
+**Failed attempt.** A second independent test found that two immediate attempts missed a restart of the carrier's proxy. It also found a transfer reported as failed,
+because the carrier had accepted the first `REFER` and rejected the second as a duplicate. After such a rejection, `NOTIFY` decides.
 
 **Test.** `request_is_retransmitted_on_a_new_connection_if_its_own_closes`.

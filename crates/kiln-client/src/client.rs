@@ -360,6 +360,11 @@ impl<Id: Copy + Eq> Client<Id> {
         (self.calls.get(handle.index())).is_some_and(|call| call.lease.is_valid(now))
     }
 
+    /// Returns whether the call waits for nothing from a controller.
+    pub fn is_idle(&self, handle: CallHandle) -> bool {
+        (self.calls.get(handle.index())).is_some_and(|call| !call.is_waiting())
+    }
+
     /// Returns whether a call retains frames that no controller is acknowledging in time.
     pub fn has_backlog(&self, now: Timestamp) -> bool {
         (self.calls.iter())

@@ -27,6 +27,8 @@ use crate::timeline::Timeline;
 const SHEDDING_PERIOD: Duration = Duration::from_secs(1);
 /// A gateway is starved while its stalls are less than this apart.
 const STARVATION_PERIOD: Duration = Duration::from_millis(500);
+/// After a longer stall, RTP may overtake an `INFO` key by more than a hold allows for jitter.
+const MAX_SIGNALLING_LAG: Duration = Duration::from_millis(100);
 
 /// What all calls share.
 pub(crate) struct Context {
@@ -45,6 +47,8 @@ pub(crate) struct Context {
     pub starved_until: Timestamp,
     /// The end of the last iteration that was too long for the fence.
     last_stall_end: Option<Timestamp>,
+    /// The start of the previous iteration. No input that this one reads is older.
+    previous_poll_at: Timestamp,
 }
 
 impl Context {
@@ -59,11 +63,13 @@ impl Context {
             sheds_output_until: Timestamp::ZERO,
             starved_until: Timestamp::ZERO,
             last_stall_end: None,
+            previous_poll_at: Timestamp::MAX,
         }
     }
 
     /// Records that the sockets were last polled `interval` before `now`.
     pub fn record_poll_interval(&mut self, now: Timestamp, interval: Duration) {
+        self.previous_poll_at = now - interval;
         if interval > MAX_STAMP_AGE / 2 {
             self.sheds_output_until = now + SHEDDING_PERIOD;
         }
@@ -391,6 +397,9 @@ impl Call {
             let sequence = self.sent_frame_count.saturating_add_signed(index);
             (context.driver.client).send_late_packet(now, self.handle, sequence, samples.into());
         }
+        let is_backlog = received_at - context.previous_poll_at > MAX_SIGNALLING_LAG
+            && matches!(self.media, Media::Rtp(..))
+            && !self.is_redundant();
         for mut frame in self.timeline.drain_frames() {
             if frame.is_speech || frame.keypad != 0 {
                 self.caller_silence = Duration::ZERO;
@@ -414,6 +423,15 @@ impl Call {
                 && self.media.may_have_caused_loss(now)
             {
                 frame.flags |= CallerFrame::CLIENT_LOSS;
+            }
+            // Signalling may not have delivered its own backlog yet, so this silence must not end a
+            // hold. On other frames the flag would void an approval, or override `PLAYOUT_LOSS`.
+            if is_backlog
+                && !frame.is_speech
+                && frame.keypad == 0
+                && frame.flags & CallerFrame::PLAYOUT_LOSS == 0
+            {
+                frame.flags |= CallerFrame::PLAYOUT_LATE;
             }
             self.sent_frame_count += 1;
             context.metrics.caller_frame_count += 1;

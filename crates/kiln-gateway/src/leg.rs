@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiln_client::{CallCredentials, Invitation};
@@ -16,8 +17,7 @@ use crate::rtp::{ConfirmedSource, PORT_OBSERVATION_PERIOD, RtpParameters};
 use crate::sip::SessionState;
 use crate::twilio::TwilioStream;
 
-const OWNERSHIP_CHECK_COUNT: u32 = 20;
-const OWNERSHIP_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
+const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const COMMAND_QUEUE_LENGTH: usize = 4096;
 /// One slot is reserved for `Ended`; each other kind of event is outstanding at most twice.
 pub const EVENT_QUEUE_LENGTH: usize = 16;
@@ -214,6 +214,13 @@ impl MediaLink {
         leg
     }
 
+    async fn send_command(&self, leg_id: LegId, command: Command) {
+        // Sending fails only after the event loop has ended, which `Leg::next_event` reports.
+        if self.commands.send((leg_id, command)).await.is_ok() {
+            self.node.wake();
+        }
+    }
+
     pub fn is_draining(&self) -> bool {
         self.node.is_draining()
     }
@@ -303,10 +310,7 @@ impl Drop for Leg {
 
 impl Leg {
     pub async fn send_command(&self, command: Command) {
-        // Sending fails only after the event loop has ended, which `next_event` reports.
-        if self.link.commands.send((self.id, command)).await.is_ok() {
-            self.link.node.wake();
-        }
+        self.link.send_command(self.id, command).await
     }
 
     pub async fn next_event(&mut self) -> LegEvent {
@@ -342,17 +346,20 @@ impl Leg {
         has_media.await.unwrap_or(false)
     }
 
-    /// Returns whether this gateway owns the call, or `None` if no controller tells it in time.
-    pub async fn check_ownership(&self) -> Option<bool> {
-        for _ in 0..OWNERSHIP_CHECK_COUNT {
-            let (sender, reply) = oneshot::channel();
-            self.send_command(Command::CheckOwnership(sender)).await;
-            if let Some(is_owner) = reply.await.unwrap_or(Some(false)) {
-                return Some(is_owner);
+    /// Returns whether this gateway owns the call, or `None` if no controller tells it within `timeout`.
+    pub fn check_ownership(&self, timeout: Duration) -> impl Future<Output = Option<bool>> + use<> {
+        let (id, link, deadline) = (self.id, self.link.clone(), Instant::now() + timeout);
+        async move {
+            loop {
+                let (sender, reply) = oneshot::channel();
+                link.send_command(id, Command::CheckOwnership(sender)).await;
+                let is_owner = reply.await.unwrap_or(Some(false));
+                if is_owner.is_some() || Instant::now() >= deadline {
+                    return is_owner;
+                }
+                tokio::time::sleep(OWNERSHIP_CHECK_INTERVAL).await;
             }
-            tokio::time::sleep(OWNERSHIP_CHECK_INTERVAL).await;
         }
-        None
     }
 
     /// Returns the local RTP port, or `None` if no port is free or the call has ended.

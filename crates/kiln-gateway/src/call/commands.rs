@@ -22,16 +22,7 @@ impl Call {
             Command::CheckMedia(time, reply) => _ = reply.send(
                 matches!(&self.media, Media::Rtp(session, _) if session.last_received_at >= time),
             ),
-            Command::CheckOwnership(reply) => {
-                _ = reply.send(match self.role.serves_caller() {
-                    true => context
-                        .driver
-                        .client
-                        .has_lease(now, self.handle)
-                        .then_some(true),
-                    false => Some(false),
-                })
-            }
+            Command::CheckOwnership(reply) => _ = reply.send(self.check_ownership(now, context)),
             Command::StartTransfer => self.start_transfer(now, context),
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),

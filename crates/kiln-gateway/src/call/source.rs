@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiln_protocol::frame::PLAYOUT_LEASE;
 use kiln_protocol::ingest::{SourceRole, SourceState};
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{CallId, Timestamp};
@@ -59,6 +60,19 @@ impl Call {
     /// Returns whether the log has ended the call, so that no controller will continue it.
     pub(super) fn is_line_closed(&self) -> bool {
         self.phase == Phase::Released || matches!(self.ending, Some((Ending::LineClosed(_), _)))
+    }
+
+    /// Returns whether this source is the owner, or `None` if it may have been replaced unannounced.
+    pub(super) fn check_ownership(&self, now: Timestamp, context: &Context) -> Option<bool> {
+        if !self.role.serves_caller() {
+            return Some(false);
+        }
+        let client = &context.driver.client;
+        let was_unreachable = (context.last_cut_off_at.max(context.last_outage_at))
+            .is_some_and(|time| now - time < PLAYOUT_LEASE);
+        // Without frames, no acknowledgement renews the lease.
+        (client.has_lease(now, self.handle) || client.is_idle(self.handle) && !was_unreachable)
+            .then_some(true)
     }
 
     /// Closes a Twilio stream, so that Twilio follows the redirect.

@@ -419,6 +419,9 @@ impl Depacketizer {
             return self.handle_audio(now, packet, lost_count, timeline);
         }
         // Comfort noise, a telephone event or a keep-alive.
+        self.suppression.has_announced_pause |= packet.payload_type() == COMFORT_NOISE
+            && self.next_timestamp.is_some()
+            && !timeline.is_on_hold();
         let event = self.parse_event(packet);
         let (is_event, event_duration) = (event.is_some(), event.map_or(0, |event| event.duration));
         if is_event {
@@ -623,6 +626,7 @@ impl Depacketizer {
             && (self.is_silence_announced || advance >= MIN_PAUSE_SAMPLE_COUNT)
         {
             self.suppression.record_pause(self.quiet_sample_count);
+            self.suppression.has_unannounced_pause |= !self.is_silence_announced;
         }
         if advance >= FRAME_BYTES as i32 * 2 && lost_count == 0 {
             self.tones = ToneDetector::default();
@@ -761,7 +765,7 @@ impl Depacketizer {
             Duration::ZERO
         } else if self.is_source_continuous {
             CONTINUOUS_SOURCE_DELAY
-        } else if self.is_in_speech {
+        } else if self.is_in_speech || self.suppression.announces_pauses() {
             INTERRUPTED_SPEECH_DELAY
         } else {
             UNANNOUNCED_SILENCE_DELAY

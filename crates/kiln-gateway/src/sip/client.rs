@@ -4,12 +4,17 @@ use std::sync::Arc;
 
 use rsipstack::dialog::authenticate::{Credential, handle_client_authenticate};
 use rsipstack::sip::prelude::*;
-use rsipstack::sip::{Header, Headers, Request, Response, SipMessage, StatusCodeKind};
+use rsipstack::sip::{Header, Headers, Method, Request, Response, SipMessage, StatusCodeKind};
 use rsipstack::transaction::Transaction;
 use rsipstack::transport::SipConnection;
 
 use super::build_header;
 use super::transport::{Protocol, SipTransport};
+
+/// The carrier has rejected a retransmitted REFER, perhaps because it had accepted the first.
+#[derive(Debug, thiserror::Error)]
+#[error("the response was lost with its connection")]
+pub(super) struct UnknownOutcome;
 
 /// Returns the final response to `request`. After a challenge, the request is repeated once with
 /// `credential` and the next CSeq, which the dialog must leave unused.
@@ -50,10 +55,21 @@ async fn receive_final_response(
     transport: &Arc<SipTransport>,
     transaction: &mut Transaction,
 ) -> anyhow::Result<Response> {
-    while let Some(message) = transport.receive_response(transaction).await {
+    let mut is_retransmitted = false;
+    while let Some(message) = transport
+        .receive_response(transaction, &mut is_retransmitted)
+        .await
+    {
         if let SipMessage::Response(response) = message
             && response.status_code.kind() != StatusCodeKind::Provisional
         {
+            let rejects_duplicate = matches!(response.status_code.code(), 400 | 482 | 491 | 500);
+            anyhow::ensure!(
+                !(is_retransmitted
+                    && rejects_duplicate
+                    && transaction.original.method == Method::Refer),
+                UnknownOutcome
+            );
             return Ok(response);
         }
     }

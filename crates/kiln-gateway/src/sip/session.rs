@@ -23,7 +23,7 @@ pub(super) use self::answer::answer_call;
 use self::probe::ProbeSupport;
 use self::transfer::Transfer;
 use super::build_header;
-use super::client::exchange_request;
+use super::client::{UnknownOutcome, exchange_request};
 use super::dialog::{Dialog, read_sequence};
 use super::key_queue::KeyQueue;
 use super::limits::PendingInvite;
@@ -39,6 +39,8 @@ const LAST_PACKET_DELAY: std::time::Duration = std::time::Duration::from_millis(
 /// How long after a rejected BYE the carrier's packets show whether the call has moved.
 const MEDIA_CHECK_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
 const MEDIA_CHECK_COUNT: u32 = 5;
+/// How long a response waits for a controller to confirm that this gateway is the owner.
+const OWNERSHIP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// What a replacement gateway needs to continue the dialog.
 #[derive(Clone, Deserialize, Serialize)]
@@ -368,6 +370,13 @@ impl Session {
             )
             .await
             .inspect_err(|error| tracing::warn!(%method, %error, "cannot send a SIP request"));
+            // A NOTIFY or its timeout decides the transfer.
+            if response
+                .as_ref()
+                .is_err_and(|error| error.is::<UnknownOutcome>())
+            {
+                return;
+            }
             // The session may have ended, as it has after a BYE.
             let _ = inputs
                 .send(Input::Response(method, response.ok().map(Box::new)))

@@ -40,8 +40,11 @@ use crate::{Listeners, SipSettings, tls};
 
 /// Holds the responses when a failed gateway's calls are all adopted at once.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-/// The first reconnection may get a shared outbound connection that has failed too.
-const MAX_RECONNECTION_COUNT: usize = 2;
+const RECONNECTION_INTERVAL: Duration = Duration::from_millis(500);
+/// This many intervals are the 32 s of a transaction.
+const MAX_RECONNECTION_COUNT: u32 = 64;
+/// A connection fails if its data is unacknowledged for this long, as when a firewall has forgotten it.
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(10);
 const SEND_QUEUE_LENGTH: usize = 4096;
 /// A connection with no message for this long is closed. A later request opens a new one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -189,12 +192,14 @@ impl SipTransport {
 
     /// Returns the next response of a client `transaction`. If its connection closes first, the request
     /// is retransmitted on a new one, because a connection can fail unnoticed while it is idle.
+    /// That sets `is_retransmitted`.
     pub async fn receive_response(
         self: &Arc<Self>,
         transaction: &mut Transaction,
+        is_retransmitted: &mut bool,
     ) -> Option<SipMessage> {
         let protocol = Protocol::from_connection(transaction.connection.as_ref());
-        for _ in 0..MAX_RECONNECTION_COUNT {
+        for attempt_index in 0..MAX_RECONNECTION_COUNT {
             let token = (transaction.connection.as_ref()).and_then(SipConnection::cancel_token);
             let Some(token) = token.filter(|_| protocol != Protocol::Udp) else {
                 break;
@@ -205,16 +210,20 @@ impl SipTransport {
                 () = token.cancelled() => {}
             }
             let request = transaction.original.clone();
+            let reconnect = async {
+                tokio::time::sleep(RECONNECTION_INTERVAL * attempt_index.min(1)).await;
+                timeout(HANDSHAKE_TIMEOUT, self.connect(protocol, &request)).await
+            };
             // The carrier may also respond on a connection of its own (RFC 3261, section 18.2.2).
             let result = tokio::select! {
                 biased;
                 message = transaction.receive() => return message,
-                result = timeout(HANDSHAKE_TIMEOUT, self.connect(protocol, &request)) => result,
+                result = reconnect => result,
             };
             if let Ok(Ok(connection)) = result {
                 // A failed send closes the connection.
                 let _ = connection.send(request.into(), None).await;
-                transaction.connection = Some(connection);
+                (transaction.connection, *is_retransmitted) = (Some(connection), true);
             }
         }
         transaction.receive().await
@@ -246,6 +255,7 @@ impl SipTransport {
             move |stream, peer, activity| {
                 let (transport, acceptor) = (transport.clone(), acceptor.clone());
                 async move {
+                    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))?;
                     let (stream, protocol): (Box<dyn ByteStream>, _) = match acceptor {
                         Some(acceptor) => (
                             Box::new(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??),
@@ -551,5 +561,6 @@ fn is_open(connection: &SipConnection) -> bool {
 async fn connect_tcp(address: impl tokio::net::ToSocketAddrs) -> std::io::Result<TcpStream> {
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))?;
     Ok(stream)
 }

@@ -9,7 +9,7 @@ use kiln_protocol::ingest::{ControllerControl, Downlink, controller_control::Kin
 use kiln_protocol::{ConnectionId, FRAME_DURATION, Timestamp};
 use zerocopy::IntoBytes;
 
-struct DiscardingPort;
+pub struct DiscardingPort;
 
 impl RtpPort for DiscardingPort {
     fn send_datagram(&self, _: Datagram) {}

@@ -1,5 +1,6 @@
 //! Real gateways on loopback sockets, between a scripted carrier and a scripted controller.
 
+mod backlog;
 mod cluster;
 mod controller;
 mod drain;

@@ -234,10 +234,9 @@ fn recording_session_ends_once_its_gateway_owns_the_call() {
     recorder.send_request("INVITE", &headers, &recorder.build_sdp("sendonly"));
     (cluster.lock_controller()).request_adoption(&gateways[1].name);
     let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
-    // One packet at a time cannot overflow a queue.
-    for index in 1..=100 {
+    // 2 s of audio, and ten packets for any that a full queue drops.
+    for index in 1..=110 {
         carrier.send_audio(parse_media_address(&reinvite), index, 2);
-        cluster.wait_for_controller(|state| state.list_audio().len() > index.into());
     }
     recorder.answer_request("BYE", "200 OK", "");
     assert_eq!(cluster.lock_controller().close_reason, None);

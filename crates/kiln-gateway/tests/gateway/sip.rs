@@ -1,5 +1,7 @@
 use std::io::BufReader;
 use std::net::TcpListener;
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
 
 use base64_simd::STANDARD;
 use kiln_gateway::{Listeners, Settings};
@@ -34,7 +36,18 @@ pub fn receive_apology(gateway: &Gateway, carrier: &Carrier, answer: &str) {
     wait_until(|| gateway.node.get_status().counters["carrier_calls_stalled"] == 1);
     // The silence during a stall fills the receive buffer, which would then drop the apology.
     carrier.discard_silence();
-    carrier.send_audio(parse_media_address(answer), 2, 0xFF);
+    // After a pause of this process, the gateway requires a recent packet.
+    let (socket, address) = (
+        carrier.media_socket.try_clone().unwrap(),
+        parse_media_address(answer),
+    );
+    let (_stop_sender, stop_receiver) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        while socket.send_to(&build_rtp_packet(2, 0xFF), address).is_ok()
+            && stop_receiver.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout)
+        {
+        }
+    });
     assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
 }
 
@@ -862,7 +875,10 @@ fn adopter_of_a_continuous_stream_logs_missing_packets_as_loss() {
     cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.leg == 1));
     let controller = cluster.lock_controller();
     let first_frame = controller.frames.iter().find(|frame| frame.leg == 1);
-    assert_eq!(first_frame.unwrap().flags, CallerFrame::LOST);
+    assert_eq!(
+        first_frame.unwrap().flags & !CallerFrame::PLAYOUT_LATE,
+        CallerFrame::LOST
+    );
 }
 
 /// Returns once a second gateway holds a call whose REFER the carrier accepted from the first.

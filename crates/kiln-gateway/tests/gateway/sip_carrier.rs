@@ -180,7 +180,12 @@ impl Carrier {
     /// Returns the next RTP packet and its source, skipping RTCP and silence.
     pub fn receive_rtp(&self) -> (Vec<u8>, SocketAddr) {
         let mut buffer = [0; 2048];
+        let deadline = std::time::Instant::now() + TIMEOUT;
         loop {
+            assert!(
+                std::time::Instant::now() < deadline,
+                "only silence arrived for {TIMEOUT:?}"
+            );
             let (length, source) = receive_datagram(&self.media_socket, &mut buffer);
             if is_audible(&buffer[..length]) {
                 return (buffer[..length].to_vec(), source);

@@ -401,7 +401,10 @@ fn adopter_logs_missing_packets_as_loss_if_the_frames_stopped_in_speech() {
         cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.leg == 1));
         let controller = cluster.lock_controller();
         let first_frame = controller.frames.iter().find(|frame| frame.leg == 1);
-        assert_eq!(first_frame.unwrap().flags, expected);
+        assert_eq!(
+            first_frame.unwrap().flags & !CallerFrame::PLAYOUT_LATE,
+            expected
+        );
     }
 }
 
@@ -544,11 +547,15 @@ fn former_owner_does_not_refresh_the_target_with_its_answer_to_an_update() {
     (cluster.lock_controller()).request_adoption(&gateways[1].name);
     assert!(carrier.receive_message().starts_with("INVITE"));
     wait_for_response("500", false);
+    let response =
+        refresher.send_request("NOTIFY", "Event: refer\r\n", "SIP/2.0 486 Busy Here\r\n");
+    assert_status(&response, "500");
 }
 
 #[test]
 fn request_is_retransmitted_on_a_new_connection_if_its_own_closes() {
     let mut cluster = Cluster::start();
+    cluster.settings.sip.transfer_to = Some("sip:desk@localhost".to_owned());
     let gateway = cluster.start_gateway();
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let timeout = Some(crate::cluster::TIMEOUT);
@@ -562,11 +569,37 @@ fn request_is_retransmitted_on_a_new_connection_if_its_own_closes() {
         None,
     )));
     carrier.send_invite("sendrecv");
-    (cluster.lock_controller()).request_end(CloseReason::AgentHungUp);
-    let bye = carrier.drop_message();
+    (cluster.lock_controller()).request_end(CloseReason::Transferred);
+    let refer = carrier.drop_message();
     carrier.stream = None;
     carrier.stream = Some(std::io::BufReader::new(Box::new(
         listener.accept().unwrap().0,
     )));
-    assert_eq!(carrier.answer_request("BYE", "200 OK", ""), bye);
+    // The carrier had accepted the first transmission.
+    assert_eq!(
+        carrier.answer_request("REFER", "500 Server Internal Error", ""),
+        refer
+    );
+    let frame_count = cluster.lock_controller().frames.len();
+    cluster.wait_for_controller(|state| state.frames.len() > frame_count + 10);
+    carrier.send_request("NOTIFY", "Event: refer\r\n", "SIP/2.0 200 OK\r\n");
+    cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::Transferred));
+    assert_eq!(cluster.lock_controller().transfer_failure_count, 0);
+}
+
+#[test]
+fn update_that_waits_for_a_controller_delays_no_later_request() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, _) = start_call(&cluster, &gateway);
+    cluster.lock_controller().adopter_name = Some("none".to_owned());
+    cluster.lock_controller().is_log_stalled = true;
+    wait_until(|| {
+        for method in ["UPDATE", "INFO"] {
+            carrier.sequence += 1;
+            carrier.write_request(method, "", "");
+        }
+        let [_, last_response] = [(); 2].map(|()| carrier.receive_message());
+        last_response.contains(" UPDATE\r\n") && !last_response.contains("Contact: ")
+    });
 }

@@ -918,3 +918,22 @@ fn known_issue_speech_while_a_transfer_rings_reaches_a_gateway() {
     assert!(dial.contains("<Dial"), "{dial}");
     assert!(dial.contains("<Stream"), "no stream has the audio");
 }
+
+#[test]
+#[should_panic(expected = "the frame counts as heard")]
+fn known_issue_audio_without_an_echo_does_not_count_as_heard() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+    cluster.lock_controller().play_frame([9; 160]);
+    stream.receive_audio().unwrap();
+    stream.send_audio(20, &[2; 160]);
+    cluster.wait_for_controller(|state| state.list_audio().contains(&(0, 2)));
+    let played_frame_count = cluster
+        .lock_controller()
+        .frames
+        .last()
+        .unwrap()
+        .played_frame_count;
+    assert_eq!(played_frame_count, 0, "the frame counts as heard");
+}

@@ -20,6 +20,9 @@ pub(super) struct SuppressionHistory {
     /// The last talkspurt with speech went on after that speech.
     has_hangover: bool,
     has_speech_since_pause: bool,
+    /// Comfort noise has ended a talkspurt.
+    pub has_announced_pause: bool,
+    pub has_unannounced_pause: bool,
 }
 
 impl SuppressionHistory {
@@ -46,6 +49,11 @@ impl SuppressionHistory {
     /// Returns whether the source has sent more silence than any hangover, and has never paused.
     pub fn sends_all_silence(&self) -> bool {
         self.has_sent_long_silence && !self.has_paused
+    }
+
+    /// Returns whether the source starts each pause with comfort noise, so that a stop without it is a stall.
+    pub fn announces_pauses(&self) -> bool {
+        self.has_announced_pause && !self.has_unannounced_pause
     }
 
     /// Returns whether a pause at this point would be like the source's earlier ones.

@@ -1245,3 +1245,35 @@ fn key_after_a_loss_is_logged_without_the_extended_wait() {
     assert_eq!(line.take_summary(), "a_c");
     assert_eq!(line.take_keys(), "5");
 }
+
+#[test]
+fn stop_without_comfort_noise_is_a_stall_if_the_source_announces_its_pauses() {
+    for (announcements, expects_silence) in [
+        (&[true][..], false),
+        (&[false], true),
+        (&[true, false], true),
+    ] {
+        let (mut line, mut sequences, mut frame_index) = (Line::new(), 0.., 0);
+        for is_announced in announcements {
+            line.send_audio(sequences.next().unwrap(), frame_index, 'a');
+            if *is_announced {
+                line.send_packet(
+                    COMFORT_NOISE,
+                    sequences.next().unwrap(),
+                    (frame_index + 1) * 160,
+                    &[60],
+                );
+            }
+            line.advance_ms(3000);
+            frame_index += 151;
+        }
+        line.send_audio(sequences.next().unwrap(), frame_index, 'b');
+        line.take_frames();
+        line.advance_ms(1500);
+        assert_eq!(
+            line.take_summary().contains('.'),
+            expects_silence,
+            "{announcements:?}"
+        );
+    }
+}

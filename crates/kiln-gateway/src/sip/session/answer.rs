@@ -45,7 +45,7 @@ pub(in crate::sip) async fn answer_call(
             pending_invite.record_answer(Instant::now().into_std());
             session.pending_invite = Some(pending_invite);
             session.connection = transaction.connection.clone();
-            session.accept_request(transaction, true).await;
+            session.accept_request(transaction).await;
             session.run().await;
         }
         Err((status, header)) => {

@@ -9,7 +9,7 @@ use rsipstack::sip::{Header, Method, Request, Response, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
-use super::{Input, Role, Session, SessionState, is_success};
+use super::{Input, OWNERSHIP_TIMEOUT, Role, Session, SessionState, is_success};
 use crate::leg::{CarrierState, Command};
 use crate::rtp::RtpParameters;
 use crate::sip::hosts::resolve_hosts;
@@ -71,44 +71,28 @@ impl Session {
         resolve_hosts(&mut request.body).await;
         let request = &transaction.original;
         let requests_offer = request.method == Method::Invite && request.body.is_empty();
-        // An UPDATE without an offer does not collide with a new owner's re-INVITE. If that has
-        // overtaken the response, our `Contact` would move the carrier's requests back here.
-        let may_be_overtaken = request.method == Method::Update && request.body.is_empty();
-        let is_owner = match may_be_overtaken && self.role != Role::Copy && self.phase.has_leg() {
-            true => self.leg.check_ownership().await,
-            false => Some(true),
-        };
-        let request = &transaction.original;
-        if is_owner == Some(false) {
-            request_retry(transaction);
-        } else if self.is_offer_pending
-            && (request.method == Method::Invite || !request.body.is_empty())
-        {
+        if self.is_offer_pending && (request.method == Method::Invite || !request.body.is_empty()) {
             send_reply(transaction, StatusCode::RequestPending, None);
         } else if let Err((status, header)) = self.state.apply_request(request) {
             send_reply(transaction, status, [header]);
         } else if !self.phase.has_leg() || self.send_media_parameters(requests_offer).await {
-            self.accept_request(transaction, is_owner.is_some()).await;
+            self.accept_request(transaction).await;
         } else {
             send_reply(transaction, StatusCode::ServerInternalError, None);
         }
     }
 
     /// Sends the 200 for an applied INVITE or UPDATE. An INVITE with no offer gets ours.
-    pub(super) async fn accept_request(
-        &mut self,
-        mut transaction: Box<Transaction>,
-        refreshes_target: bool,
-    ) {
+    pub(super) async fn accept_request(&mut self, mut transaction: Box<Transaction>) {
         let request = &transaction.original;
         let is_invite = request.method == Method::Invite;
         let is_offer = is_invite && request.body.is_empty();
         let body =
             (is_invite || !request.body.is_empty()).then(|| self.build_description(is_offer));
         let mut headers = self.build_session_headers(false, body.is_some());
-        if !refreshes_target {
-            headers.retain(|header| header.name() != "Contact");
-        }
+        // An UPDATE without an offer does not collide with a new owner's re-INVITE. If that has
+        // overtaken the response, our `Contact` would move the carrier's requests back here.
+        let needs_ownership = body.is_none() && self.role != Role::Copy && self.phase.has_leg();
         headers.extend(
             request
                 .record_route_headers()
@@ -133,6 +117,19 @@ impl Session {
             self.restart_session_timer();
         }
         self.save_state().await;
+        if needs_ownership {
+            let is_owner = self.leg.check_ownership(OWNERSHIP_TIMEOUT);
+            tokio::spawn(async move {
+                match is_owner.await {
+                    Some(true) => {}
+                    Some(false) => return request_retry(transaction),
+                    None => response.headers.retain(|header| header.name() != "Contact"),
+                }
+                // The carrier's transaction reports a failure.
+                let _ = transaction.respond(response).await;
+            });
+            return;
+        }
         if transaction.respond(response).await.is_err() {
             return self.handle_missing_ack(is_offer).await;
         }

@@ -93,7 +93,9 @@ async fn exchange_probe(
 ) -> bool {
     let exchange = async {
         let transaction = transport.send_request(request, protocol, connection).await;
-        transport.receive_response(&mut transaction.ok()?).await
+        transport
+            .receive_response(&mut transaction.ok()?, &mut false)
+            .await
     };
     matches!(timeout(CARRIER_PROBE_TIMEOUT, exchange).await, Ok(Some(_)))
 }

@@ -8,9 +8,9 @@ use rsipstack::sip::{Method, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
-use super::{Phase, Session};
+use super::{OWNERSHIP_TIMEOUT, Phase, Session};
 use crate::leg::Command;
-use crate::sip::server::send_reply;
+use crate::sip::server::{request_retry, send_reply};
 use crate::sip::{CALL_ID_HEADER, build_header};
 
 /// The wait for the first NOTIFY (timer N of RFC 6665).
@@ -98,13 +98,28 @@ impl Session {
                 .header_value("Subscription-State")
                 .unwrap_or_default(),
         );
-        // The reply precedes our BYE. If it cannot be sent, the outcome still holds.
-        let _ = transaction.reply(StatusCode::OK).await;
+        let is_outcome = status >= Some(200) || is_last;
+        if is_outcome
+            && self.phase.has_leg()
+            && self.leg.check_ownership(Duration::ZERO).await != Some(true)
+        {
+            // The log ignores a former owner's report, so the carrier must repeat it to the new one.
+            let is_owner = self.leg.check_ownership(OWNERSHIP_TIMEOUT);
+            tokio::spawn(async move {
+                match is_owner.await {
+                    Some(false) => request_retry(transaction),
+                    _ => send_reply(transaction, StatusCode::OK, None),
+                }
+            });
+        } else {
+            // The reply precedes our BYE. If it cannot be sent, the outcome still holds.
+            let _ = transaction.reply(StatusCode::OK).await;
+        }
         let is_successful = matches!(status, Some(200..300));
         match &mut self.phase {
             // The caller has left, although the transfer had timed out.
             Phase::Active if is_successful => self.close_call(CloseReason::Transferred).await,
-            _ if status >= Some(200) || is_last => self.finish_transfer(is_successful).await,
+            _ if is_outcome => self.finish_transfer(is_successful).await,
             Phase::Transferring(transfer) | Phase::Rescuing(transfer) => {
                 transfer.expires_at = Instant::now() + timeout
             }
