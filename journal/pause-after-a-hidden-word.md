@@ -6,7 +6,7 @@
 **Cause.** A gateway outage hides a digit or a function word, so the controller does not know that the pause after it is protected.
 
 **Open.** The controller cannot tell what a gap hid, so the only fix is to wait 4 s after every gap. That was not built: any outage of over 2 s
-would then exceed the 6 s after which callers hang up. The promise assumes that the word was recognized, and the exemption is back. It never
+would then exceed the 6 s after which callers hang up. This breaks the promise, and the exemption is back only to count it. It never
 applies to a word of which half reached the log in time.
 
 **Test.** `known_issue_pause_after_a_digit_that_a_gap_hid_is_not_interrupted`.

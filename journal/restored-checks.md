@@ -20,7 +20,7 @@ Each had been relaxed after a failing run. Tests are in `testing/kiln-check/test
 | A fixed prompt that outlasts its epoch on a carrier | Its epoch comes from the log, unless it plays after the last record before a takeover | `fixed_prompt_on_a_carrier_is_stale_after_its_epoch` |
 | A start in the pause after an uncommitted word that lost one frame | It must lose over half | `uncommitted_word_protects_its_pause_unless_it_lost_over_half_of_its_frames` |
 | An unpaid approval, if the run or the call ended in it or in its hold | It counts as approved. After the last phase its caller waits up to 30 s for the result, so the run's end is not what parks it | `approval_counts_although_*`, `caller_who_has_approved_hears_the_result_after_the_last_phase` |
-| An independent run without a payout, which was extended up to threefold with fewer faults | No extension | `check_coverage` |
+| An independent run without a payout, which was extended up to threefold with fewer faults | No extension. `overlapping` with seed 860607 then lacked a Twilio payout in 150 s | `check_coverage` |
 | A Twilio stream that a healthy gateway closed in an outage | A violation, unless the call ends there | `close_stream_in_outage` |
 | A missing directory sync, which ext4 hides | A trace of system calls must show it | `test_directory_syncs.py` |
 | 1.4 s of late audio before a client left its controller | 440 ms again, after [a fix](late-audio-left-slowly.md) | `continually_late_audio_moves_the_call_and_mutes_the_old_controller` |
@@ -33,8 +33,8 @@ The starved workloads have their first CPU shares again. The test of a frame's l
 instead of 750, and a new test fails a gateway just after its spares start.
 
 The log's model checks after every step that each possible quorum has the acknowledged entries, so a loss shows without a second term. CI therefore also searches
-one term with two restarts (1,409,763 states), and that search finds the three rejected designs that tests could only replay. It also searches three terms with one restart (181,492,904 states, 34 CPU minutes),
-which became possible by clearing the state that nothing reads after the last restart.
+one term with two restarts (1,409,763 states), and that search finds the three rejected designs that tests could only replay. It also searches three terms with one restart (181,492,904 states, 34 CPU minutes)
+and two terms with two (328,583,459 states instead of 1.4 billion, 64 CPU minutes). Both became possible by clearing the state that nothing reads after the last restart.
 
 The ownership model's "depth 8" checked only 6 steps, because Stateright counts the initial state and skips the last level. Its queue of whole
 states took 4.7 GB for 7 steps. A search that replays each state's actions now checks the 10 steps that "depth 12" had, from all five initial states.

@@ -2,6 +2,6 @@
 # Checks the call log's model exhaustively, for each pair of bounds on terms and replica restarts.
 # phase: build
 set -euo pipefail
-for bounds in "2 1" "1 2" "3 1"; do
+for bounds in "1 2" "2 2" "3 1"; do
     cargo run --release --target-dir target/models --package kiln-log-model -- $bounds 2>&1 | tail -n 60
 done
