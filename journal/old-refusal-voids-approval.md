@@ -29,10 +29,12 @@ every record has. A value from a backlog would understate the time, so it takes 
 
 A takeover after the hang-up, or with a change of gateway, leaves only wall clocks. A wrong one would skip a refusal, so the approval is still
 parked: `known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outage`.
+An operator can execute it after reviewing the refusing call, if that ended before the approving one began.
 
 ## Tests
 
 `refusal_that_is_older_than_the_request_does_not_void_an_approval_in_an_outage`,
+`unordered_refusal_needs_a_review_if_its_call_ended_before_the_approving_one`,
 `new_owner_orders_a_refusal_and_the_request_by_the_client_clock`,
 `earlier_refusal_of_the_same_call_does_not_void_an_approval_in_an_outage`,
 `reply_to_a_request_has_the_ages_of_the_earlier_refusals`.

@@ -187,6 +187,7 @@ impl ActionDetail {
             .evidence
             .as_ref()
             .is_some_and(|evidence| evidence.verdict == EvidenceVerdict::Refused);
+        self.skip_unordered_refusals(entries);
         let obstacle = check_append(entries, &self.release).err();
         // An earlier call's refusal may have been stored late, so it leaves the action to an operator.
         let is_later_refusal = |entry: &Entry| {
@@ -214,6 +215,24 @@ impl ActionDetail {
         self.needs_audio_review = self.evidence.as_ref().is_none_or(|evidence| {
             evidence.is_agent_judged || evidence.verdict != EvidenceVerdict::Ended
         });
+    }
+
+    /// Leaves the refusals of earlier calls that precede a late request to [`Admin::check_later_calls`].
+    fn skip_unordered_refusals(&mut self, entries: &[Entry]) {
+        let request_index = entries.iter().position(|entry| {
+            entry.kind() == EntryKind::Request && is_same_action(entry, &self.release.entry)
+        });
+        let refusals = (1..)
+            .zip(&entries[..request_index.unwrap_or(0)])
+            .filter(|(_, entry)| entry.kind() == EntryKind::Refusal && !entry.is_unconfirmed());
+        if self.release.known_length == 0
+            && (refusals.clone()).all(|(_, entry)| entry.call_id < self.call_id)
+        {
+            for (length, entry) in refusals {
+                self.release.known_length = length;
+                self.unordered_call_ids.push(entry.call_id);
+            }
+        }
     }
 
     fn add_sequence_entry(&mut self, entry: &Entry) {

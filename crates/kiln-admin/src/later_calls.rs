@@ -70,6 +70,17 @@ impl Admin {
                 return Ok(Some(LaterFinding::Forbidden(log.call_id, obstacle)));
             }
         }
+        for &call_id in &action.unordered_call_ids {
+            let has_ended_earlier = |log: &CallLog| {
+                let duration = kiln_protocol::FRAME_DURATION * log.length.frame_count;
+                log.call_id == call_id
+                    && log.erased_unix_ms.is_none()
+                    && call_id.unix_ms() + (duration.as_millis() as u64) < action.call_id.unix_ms()
+            };
+            if !logs.iter().any(has_ended_earlier) {
+                return Ok(Some(LaterFinding::Forbidden(call_id, Obstacle::Refused)));
+            }
+        }
         for (call_id, problem) in self.index.list_problems(list_search_ids(action.call_id))? {
             // A call that could never be indexed may be anyone's.
             let is_unknown = self.index.get_erasure_states(&[call_id])? == [None]
@@ -100,7 +111,7 @@ impl Admin {
         logs: &[CallLog],
         snapshot: &CallSnapshot,
     ) -> Result<BTreeSet<CallId>, Error> {
-        let mut call_ids = BTreeSet::new();
+        let mut call_ids = BTreeSet::from_iter(action.unordered_call_ids.iter().copied());
         let later_ids = self.find_related_calls(action, snapshot)?;
         let is_later =
             |log: &&CallLog| log.call_id > action.call_id || later_ids.contains(&log.call_id);

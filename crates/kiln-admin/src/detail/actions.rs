@@ -65,6 +65,9 @@ pub struct ActionDetail {
     /// The length of the sequence that the other fields reflect.
     #[serde(skip)]
     pub(crate) sequence_length: u32,
+    /// The earlier calls whose refusals `release` skips, although the call could not order them before its request.
+    #[serde(skip)]
+    pub(crate) unordered_call_ids: Vec<CallId>,
 }
 
 /// The state of an action.
@@ -181,6 +184,7 @@ impl ActionDetail {
                 known_length: 0,
             },
             sequence_length: 0,
+            unordered_call_ids: Vec::new(),
         }
     }
 

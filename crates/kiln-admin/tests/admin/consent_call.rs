@@ -110,6 +110,12 @@ impl ConsentCall {
         self
     }
 
+    /// Logs that the request was stored too late to order it after the refusals before it.
+    pub fn clear_sequence_length(mut self) -> Self {
+        self.kinds[3] = Kind::SequenceRead(SequenceRead { id: ID, length: 0 });
+        self
+    }
+
     /// Removes every record but the call's opening.
     pub fn remove_dialogue(mut self) -> Self {
         self.kinds.truncate(1);

@@ -248,6 +248,29 @@ fn late_refusal_of_an_earlier_call_leaves_the_action_to_an_operator() {
 }
 
 #[test]
+fn unordered_refusal_needs_a_review_if_its_call_ended_before_the_approving_one() {
+    for (age_minutes, duration_minutes, is_old) in [(600, 5, true), (62, 5, false), (30, 5, false)]
+    {
+        let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+        let mut refusing = ConsentCall::new(1, age_minutes, 900).say_turns(&["no"]);
+        refusing.duration_minutes = duration_minutes;
+        refusing.finish_call(&fixture, ActionStatus::Refused);
+        refusing.append_entries(&fixture, &[EntryKind::Refusal]);
+        let id = (ConsentCall::new(1, 60, 900).clear_sequence_length())
+            .say_turns(&["yes"])
+            .finish_call(&fixture, ActionStatus::Parked);
+        assert_eq!(execute_batch(&admin).succeeded, [""; 0]);
+        assert!(execute_after_review(&admin, &id, &[]).is_err());
+        let state = execute_after_review(&admin, &id, &[refusing.id]).ok();
+        assert_eq!(
+            state,
+            is_old.then_some(ActionState::Succeeded),
+            "{age_minutes}"
+        );
+    }
+}
+
+#[test]
 fn each_redial_is_named_and_needs_its_own_review() {
     let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
     let (_, id) = park_approval(&fixture, 1);

@@ -273,8 +273,7 @@ impl Call {
             return Some(Kind::ActionFinished(
                 consent.build_result(ActionStatus::Refused),
             ));
-        } else if has_input_ended
-            && may_object
+        } else if (has_input_ended && may_object || consent.has_ignored_cancellation)
             && consent.needs_approval()
             && matches!(consent.stage, Stage::Releasing { .. })
             && !consent.is_refused(true)

@@ -279,7 +279,7 @@ impl Consents {
             }
             self.pending
                 .iter_mut()
-                .for_each(|consent| consent.controls_dialogue = false);
+                .for_each(|consent| consent.add_agent_step(step));
         }
         self.remove_withdrawn(|action| {
             action

@@ -6,7 +6,8 @@ use kiln_consent::sequence::{self, Admission, Obstacle};
 use kiln_consent::{Defect, Evidence, PhraseClass, Script, Template, Verdict, decide};
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
 use kiln_protocol::record::{
-    ActionReleased, ConsentStepKind, Record, ResultStored, SequenceRead, record::Kind,
+    ActionReleased, ConsentStepKind, Record, ResultStored, SequenceRead, StepCommitted,
+    record::Kind,
 };
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
 use kiln_protocol::{CallId, Timestamp};
@@ -67,6 +68,10 @@ pub(crate) struct PendingConsent {
     pub is_reported_delayed: bool,
     /// It was parked without being sent.
     pub is_parked: bool,
+    /// A plan has paused its release, so the agent judges the caller's objections.
+    pub was_paused: bool,
+    /// The caller has called it off since the hold, and the agent's plan did not react.
+    pub has_ignored_cancellation: bool,
 }
 
 impl PendingConsent {
@@ -92,6 +97,8 @@ impl PendingConsent {
             probed_at: None,
             is_reported_delayed: false,
             is_parked: false,
+            was_paused: false,
+            has_ignored_cancellation: false,
         }
     }
 
@@ -107,6 +114,19 @@ impl PendingConsent {
             Some(Kind::LegStarted(_) | Kind::OwnerChanged(_)) => self.request_clock_us = None,
             _ => {}
         }
+    }
+
+    pub fn add_agent_step(&mut self, step: &StepCommitted) {
+        self.controls_dialogue = false;
+        self.was_paused |= step.plan.pauses_release();
+        self.has_ignored_cancellation |= matches!(self.stage, Stage::Releasing { .. })
+            && !(self.was_paused || step.is_abandoned())
+            && !(step.plan.consent.as_ref()).is_some_and(|request| request.is_refused())
+            && (self.script.as_ref()).is_some_and(|script| {
+                script
+                    .get_grammar()
+                    .has_cancellation(&step.input.transcript)
+            });
     }
 
     /// Returns `false` for an action that only waits for its release in the sequence.
@@ -241,8 +261,15 @@ impl PendingConsent {
                 let is_timely = !self.was_approved && !self.evidence.has_played_terms()
                     || !has_pending_sound && self.evidence.get_turns().is_empty();
                 let elapsed = self.max_request_age.map(|(time, age)| age + (now - time));
+                // The call may have refused since it parked the action.
+                let is_overtaken = self.is_parked
+                    && entries[..index].iter().any(|entry| {
+                        (entry.kind(), entry.call_id) == (EntryKind::Refusal, append.entry.call_id)
+                            && (entry.action_id.turn, entry.action_id.step) > (id.turn, id.step)
+                    });
                 let length = if is_timely && !self.is_parked
-                    || sequence::are_refusals_older(&entries[..index], &append.entry, elapsed)
+                    || !is_overtaken
+                        && sequence::are_refusals_older(&entries[..index], &append.entry, elapsed)
                 {
                     index as u32 + 1
                 } else {

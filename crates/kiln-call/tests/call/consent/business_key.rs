@@ -632,3 +632,51 @@ fn only_an_old_refusal_precedes_an_approval_that_is_parked_in_an_outage() {
         }
     }
 }
+
+#[test]
+fn cancellation_that_the_agent_ignores_parks_an_unsent_action() {
+    for (turns, expected) in [
+        (&["no cancel that do not pay it"][..], Parked),
+        (&["how long will it take", "i have changed my mind"], Parked),
+        (&["please stop the payment"], Parked),
+        (&["no cancel it"], Parked),
+        (&["no thanks"], Succeeded),
+        (&["no that is all"], Succeeded),
+        (&["please do not cancel it"], Succeeded),
+        (&["i could not stop the water"], Succeeded),
+        (&["i do not pay rent"], Succeeded),
+        (
+            &["i spoke too soon", "i had changed my mind but go on"],
+            Succeeded,
+        ),
+    ] {
+        for has_takeover in [false, true] {
+            let mut session = start_in_hold();
+            session.host.archive.is_unavailable = true;
+            session.wait_for_words("Anything else?");
+            turns.iter().for_each(|text| drop(session.take_turn(text)));
+            if has_takeover {
+                session.host.take_over(true, false);
+            }
+            session.host.archive.is_unavailable = false;
+            assert_eq!(session.settle_call(), [Delayed, expected], "{turns:?}");
+        }
+    }
+}
+
+#[test]
+fn later_refusal_of_the_same_call_follows_a_parked_request() {
+    let mut session = start_call();
+    session.host.archive.is_unavailable = true;
+    session.take_turn("payout");
+    session.say_sentence("yes");
+    session.wait_for_words("Anything else?");
+    session.take_turn("do not pay it");
+    session.take_turn("cancellation");
+    session.host.archive.is_unavailable = false;
+    assert_eq!(session.settle_call(), [Delayed, Parked, Refused]);
+    assert!(
+        !(session.iter_records())
+            .any(|kind| matches!(kind, Kind::SequenceRead(read) if read.length > 0))
+    );
+}
