@@ -4,6 +4,8 @@
 
 **Cause.** A clause's text is durable before it plays, but the record that maps its frames to words is not. Without that record, the new owner restarts the clause.
 
-**Not fixed.** Both options were rejected on paper. Waiting for the record adds a sync to every reply's latency, and a stutter at each clause on a slow disk. Counting the unlogged frames as heard words is wrong if they were a filler, and the words may be an offer's amount.
+**Not fixed.** Making each clause wait for its record was built, and removed. No word was repeated, but every stall of the log then stopped the reply in mid-sentence, even without a takeover, and three tests of playout timing failed.
+With 10 ms syncs, `peak` in `measure_policy` went from 515 to 525 ms at p50, and from 689 to 693 ms at p90.
+Counting the unlogged frames as heard words is wrong if they were a filler, and the words may be an offer's amount.
 
 **Test.** `known_issue_words_that_played_in_a_log_outage_are_not_repeated`.

@@ -17,9 +17,20 @@ Unpaid approvals in `measure_policy`. No run had a violation.
 
 In a long run, half of the unpaid callers were transferred after eight requests. An earlier attempt at the same change was removed after one run of 400 calls each, too few to show the difference.
 
-**Rejected on paper.** A second key press could pay at once, or after a hold that tolerates short losses. Both pay a caller who says "no" just after that press.
+Up to eight keys that a loss voids therefore no longer count towards the transfer. With the other changes of that time, dropped calls fell from 0.76% to 0.36% in one run of 2,000 calls, and the paid share stayed at 92.4-92.5%.
+
+**Tried and removed.** Three weaker holds after the repeated question, with 3,000 calls on one seed, and a later version of the benchmark than above:
+
+| Hold after the second key | Unpaid | `actions_uncommitted` |
+|---|---|---|
+| Whole, under the same limits (kept) | 6.8% | 0 |
+| Without the second after the announcement | 5.5% | 143 |
+| Tolerates losses under 400 ms | 2.9% | 0 |
+| None | 2.4% | 444 |
+
+None reaches 2%. The tolerant hold has no violation only because these callers withdraw in several words: it pays after a lost "no".
 Clean parts of several holds cannot be added up, because an objection is said only once.
 
 **Open.** Lost silence and a lost "no" are the same frames. So no rule can keep the hold and pay on a line that never has 3.2 s without such a loss. Release 0.2.0 left 4-6% unpaid because it paid after a lost "no".
 
-**Tests.** `loss_after_heard_terms_repeats_only_the_question`, `no_loss_hides_a_withdrawal_after_the_repeated_question`, and `known_issue_approval_is_paid_on_a_line_with_frequent_short_losses`.
+**Tests.** `up_to_eight_approvals_that_the_line_voids_do_not_count_towards_the_transfer`, `loss_after_heard_terms_repeats_only_the_question`, `no_loss_hides_a_withdrawal_after_the_repeated_question`, and `known_issue_approval_is_paid_on_a_line_with_frequent_short_losses`.

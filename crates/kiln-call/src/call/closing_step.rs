@@ -2,13 +2,13 @@
 //!
 //! The step's reply is discarded, and its actions run in the background, unless it requests a further step for their results.
 
-use kiln_protocol::dialogue::{ActionStatus, Ending, Plan, StepInput};
-use kiln_protocol::record::{StepCommitted, Word, record::Kind};
+use kiln_protocol::dialogue::{ActionStatus, Ending, Plan, StepInput, Trigger};
+use kiln_protocol::record::{CloseReason, StepCommitted, record::Kind};
 use kiln_protocol::{Message, Timestamp};
 
-use super::Call;
 use super::attempt::strip_outcome;
-use crate::history::order_key_presses;
+use super::{Call, Phase};
+use crate::history::{TurnText, order_key_presses};
 use crate::timing::{Backoff, to_duration};
 use crate::{Context, Output, RequestBody, RequestId};
 
@@ -17,8 +17,6 @@ use crate::{Context, Output, RequestBody, RequestId};
 pub(super) struct ClosingStep {
     input: StepInput,
     reply_prefix: Option<String>,
-    /// The words of the turn that the line's end left open.
-    words: Vec<Word>,
     /// The running request and its timeout.
     request: Option<(RequestId, Timestamp)>,
     backoff: Backoff,
@@ -63,7 +61,6 @@ impl Call {
             self.closing_step = Some(Box::new(ClosingStep {
                 input,
                 reply_prefix,
-                words: self.history.take_words(),
                 request: None,
                 backoff: Backoff::default(),
                 deadline: context.now + to_duration(context.settings.reply_timeout_ms),
@@ -94,16 +91,52 @@ impl Call {
         !is_overdue
     }
 
-    /// Returns the input and the words of a step that only the line's end interrupted. They may announce an action.
+    /// Returns the input and the logged words of an unfinished step, which may have announced an action,
+    /// or of the call's only turn, whose plan says whether the agent accepts last words.
     fn build_resumed_input(&self) -> Option<(StepInput, Option<String>)> {
-        let step = (self.history.abandoned_step.as_ref())
-            .filter(|_| self.history.iter_turn_utterances().next().is_none())?;
-        let input = StepInput {
-            is_closing: Some(true),
-            ..step.input.clone()
+        let step = self.history.abandoned_step.as_ref();
+        // After a platform failure, the agent has already failed to answer it.
+        let is_only_turn = self.history.last_step == Default::default()
+            && self.phase != Phase::LineClosed(CloseReason::PlatformFailure);
+        let (mut input, reply_prefix) = match self.history.iter_turn_utterances().last() {
+            None => {
+                let outcome_text = self.consents.speech.build_outcome_text(&step?.input);
+                (
+                    step?.input.clone(),
+                    Some(strip_outcome(&step?.reply, &outcome_text)),
+                )
+            }
+            Some(_) if step.is_none() && !is_only_turn => {
+                return None;
+            }
+            Some(last) => {
+                let has_gap = last.sound_end_frame() >= self.line.frame_count
+                    || !self.history.gaps.is_empty();
+                let text = TurnText {
+                    transcript: self.list_open_words().join(" "),
+                    has_gap,
+                    has_long_gap: has_gap,
+                    played: self.history.iter_turn_utterances().next()?.played,
+                    is_keypad: last.is_keypad,
+                };
+                (
+                    self.history.build_turn_input(&text, self.playout.played),
+                    None,
+                )
+            }
         };
-        let outcome_text = self.consents.speech.build_outcome_text(&input);
-        Some((input, Some(strip_outcome(&step.reply, &outcome_text))))
+        input.is_closing = Some(true);
+        Some((input, reply_prefix))
+    }
+
+    fn list_open_words(&self) -> Vec<&str> {
+        let mut words = Vec::from_iter(self.history.iter_turn_utterances().flat_map(|utterance| {
+            (utterance.words.iter()).map(|word| (word, utterance.is_keypad))
+        }));
+        order_key_presses(&mut words, |(word, is_keypad)| {
+            (word.first_frame, *is_keypad)
+        });
+        words.iter().map(|(word, _)| word.text.as_str()).collect()
     }
 
     /// Returns `None` if the agent needs no closing step.
@@ -115,14 +148,7 @@ impl Call {
             return None;
         }
         let mut input = self.history.build_result_input(self.playout.played);
-        let mut open_words =
-            Vec::from_iter(self.history.iter_turn_utterances().flat_map(|utterance| {
-                (utterance.words.iter()).map(|word| (word, utterance.is_keypad))
-            }));
-        order_key_presses(&mut open_words, |(word, is_keypad)| {
-            (word.first_frame, *is_keypad)
-        });
-        let open_words = open_words.iter().map(|(word, _)| word.text.as_str());
+        let open_words = self.list_open_words();
         let refusal_words = self.consents.speech.refusal_text.split_whitespace();
         let unplanned = self.history.get_unplanned_input();
         if let Some(turn) = unplanned {
@@ -162,9 +188,18 @@ impl Call {
             return;
         };
         (step.request, step.deadline) = (None, Timestamp::ZERO);
+        if step.input.trigger() != Trigger::ActionResult {
+            if plan.accepts_last_words() && !self.history.accepts_last_words {
+                // The step runs again, in the form that such an agent expects.
+                (self.history.accepts_last_words, self.closing_step) = (true, None);
+                return;
+            } else if self.history.abandoned_step.is_none() {
+                return;
+            }
+        }
         let mut commit = StepCommitted {
             input: std::mem::take(&mut step.input),
-            words: std::mem::take(&mut step.words),
+            words: self.history.take_words(),
             plan: plan.clone(),
             ..self.build_empty_step()
         };

@@ -8,7 +8,7 @@ use kiln_protocol::worker::ReplyWords;
 use kiln_protocol::worker::response::Kind;
 
 use crate::host::Delivery;
-use crate::session::Session;
+use crate::session::{POLICY_NUMBER, Session};
 
 /// A turn whose reply is long and needs no tool.
 const TURN_TEXT: &str = "my kitchen flooded";
@@ -119,6 +119,9 @@ impl Agent for BookingAgent {
 
     fn build_reply(&self, _: &mut (), input: &StepInput) -> Reply {
         assert_eq!(input.trigger(), Trigger::Speech);
+        if input.has_gap || input.transcript.ends_with("stop") {
+            return Reply::new("I have not booked it.");
+        }
         Reply::new("I will book that for you right now, one moment.").with_action(Action::new(
             "test_book",
             [("count", 1)].into_iter().collect(),
@@ -127,8 +130,13 @@ impl Agent for BookingAgent {
 }
 
 #[test]
-fn announced_action_runs_after_a_hang_up_unless_the_caller_has_spoken_again() {
-    for (last_words, expected_count) in [(None, 1), (Some("no stop"), 0)] {
+fn announced_action_runs_after_a_hang_up_unless_the_caller_may_have_objected() {
+    for (last_words, silence_ms, expected_count) in [
+        (None, 0, 1),
+        (Some("no stop"), 100, 0),
+        (Some("thanks bye"), 100, 1),
+        (Some("actually"), 0, 0),
+    ] {
         for has_takeover in [false, true] {
             let mut session = Session::start_after_greeting();
             session.host.stages.set_agent(BookingAgent);
@@ -136,6 +144,7 @@ fn announced_action_runs_after_a_hang_up_unless_the_caller_has_spoken_again() {
             session.say_sentence("book it");
             session.wait_for_words("I will book");
             last_words.inspect(|words| session.say_sentence(words));
+            session.send_silence(silence_ms);
             let host = &mut session.host;
             (host.call).handle_close(CloseReason::CallerHungUp, &mut host.context);
             host.run_until(host.context.now);
@@ -168,4 +177,22 @@ fn hang_up_after_a_continued_turn_applies_its_first_part_once() {
         _ => None,
     });
     assert_eq!(closing_state, Some(&abandoned.input.state));
+}
+
+#[test]
+fn only_turn_of_a_call_reaches_only_an_agent_that_accepts_last_words() {
+    for accepts_last_words in [false, true] {
+        let mut session = Session::start_after_greeting();
+        if !accepts_last_words {
+            session.host.stages.set_agent(BookingAgent);
+        }
+        session.say_sentence(&format!(
+            "cancel my payout my policy number is {POLICY_NUMBER}"
+        ));
+        session.send_silence(100);
+        session.finish_call();
+        let has_action =
+            (session.iter_records()).any(|kind| matches!(kind, record::Kind::ActionFinished(_)));
+        assert_eq!(has_action, accepts_last_words);
+    }
 }

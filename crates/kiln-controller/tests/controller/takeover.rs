@@ -194,3 +194,16 @@ fn resume_is_released_if_the_first_append_of_its_term_fails() {
     let response = cluster.run_request(clients[0], 1, build_resume(&call, Some(0), 2));
     assert!(matches!(response, Response::Resumed(_)), "{response:?}");
 }
+
+/// Replicas store the claim before any controller has read which sources the log has.
+#[test]
+#[should_panic(expected = "the refused claim supersedes the client")]
+fn known_issue_resume_with_an_unknown_leg_does_not_supersede_the_client() {
+    let (mut cluster, [_, second], call) = start_call();
+    cluster.run_request(second, 0, build_resume(&call, Some(1), 1));
+    let response = cluster.run_request(second, 1, build_resume(&call, Some(0), 2));
+    assert!(
+        matches!(response, Response::Resumed(_)),
+        "the refused claim supersedes the client"
+    );
+}
