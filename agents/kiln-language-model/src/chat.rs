@@ -76,6 +76,29 @@ impl CallAccumulator {
     }
 }
 
+/// Removes the `<think>` block with which some servers start a completion's text.
+#[derive(Default)]
+struct ReasoningFilter {
+    start: String,
+    has_reply_started: bool,
+}
+
+impl ReasoningFilter {
+    /// Appends `fragment`, and returns the new text of the reply.
+    fn push_text(&mut self, fragment: &str) -> String {
+        self.start += fragment;
+        let text = self.start.trim_start();
+        if !self.has_reply_started && (text.starts_with("<think>") || "<think>".starts_with(text)) {
+            let Some((_, reply)) = text.split_once("</think>") else {
+                return String::new();
+            };
+            self.start = reply.into();
+        }
+        self.has_reply_started = true;
+        std::mem::take(&mut self.start)
+    }
+}
+
 pub(crate) struct ChatClient {
     timeout: Duration,
     http: reqwest::Client,
@@ -128,7 +151,7 @@ impl ChatClient {
             });
         let mut events = std::pin::pin!(chunks.eventsource());
         let (mut calls, mut is_finished) = (CallAccumulator::default(), false);
-        let mut is_truncated = false;
+        let (mut reasoning_filter, mut is_truncated) = (ReasoningFilter::default(), false);
         // Reading to the end lets the next request reuse the connection.
         while let Some(event) = events.next().await {
             let data = match event {
@@ -147,9 +170,8 @@ impl ChatClient {
                 .map_err(|_| anyhow!("an event of {} is not JSON", self.url))?;
             ensure!(chunk["error"].is_null(), "{} sent an error event", self.url);
             let choice = &chunk["choices"][0];
-            speech.say_text(
-                &filter.push_text(choice["delta"]["content"].as_str().unwrap_or_default()),
-            );
+            let fragment = choice["delta"]["content"].as_str().unwrap_or_default();
+            speech.say_text(&filter.push_text(&reasoning_filter.push_text(fragment)));
             let deltas = choice["delta"]["tool_calls"]
                 .as_array()
                 .into_iter()

@@ -45,7 +45,7 @@ impl Doubt {
                 state.get_claim().map_or("", |claim| &claim.description)
             ),
             Self::Unexplained => &format!(
-                "Let me check first. I found {}. That is your own policy and your own loss, nobody else is paying for it, and you want it paid into the account that we hold for you",
+                "Let me check first. I found {}. That is your own policy and loss, nobody else is paying, and we pay into the account that we hold",
                 spell_digits(&state.policy_number)
             ),
         };

@@ -128,6 +128,7 @@ impl Step<'_> {
             && (is_certain
                 || is_other
                 || self.state.payout == Payout::Offered
+                || self.is_refusal_stored
                 || utterance.matches(Rule::Payout) && utterance.matches(Rule::ItemPayout));
         if !indexes.is_empty() && (names_claim || objects_to_payout(utterance)) {
             self.load_earlier_claims(&indexes);

@@ -32,6 +32,13 @@ fn may_name_other_holder(utterance: &Utterance) -> bool {
         || (utterance.matches(Rule::ThirdPerson) && has_unexplained_person())
 }
 
+/// Returns whether `utterance` may take back the loss in `description`.
+fn may_deny_loss(utterance: &Utterance, description: &str) -> bool {
+    utterance.matches(Rule::LossDenial)
+        || (utterance.matches(Rule::Recovery)
+            && !Utterance::parse(description).matches_any(&[Rule::WaterPeril, Rule::FirePeril]))
+}
+
 impl Step<'_> {
     /// Records each doubt that `utterance` raises, except `settled`.
     pub(super) fn record_doubts(&mut self, utterance: &Utterance, settled: Option<Doubt>) {
@@ -65,7 +72,7 @@ impl Step<'_> {
                     || (number.value.len() < POLICY_DIGITS
                         && number.range.end < utterance.words.len())
             });
-        if self.state.payout == Payout::Offered
+        if (self.state.payout == Payout::Offered || self.is_refusal_stored)
             && (self.find_named_claim(utterance))
                 .is_some_and(|id| Some(&id) != self.state.get_claim().map(|claim| &claim.claim_id))
         {
@@ -180,7 +187,7 @@ impl Step<'_> {
             || (self.has_unsent_payout() && has_unexplained_match(utterance, Rule::Reconsideration, &rules))
             || (self.is_about_payment() && !is_question && has_unfamiliar_word(utterance, &[&rules[..], &NARRATIVE_RULES].concat()))
             // An answer to an offer may name another payee.
-            || (answers_offer && !is_question && has_unexplained_match(utterance, Rule::Party, &rules))
+            || (answers_offer && !is_question && has_unexplained_match(utterance, Rule::Party, &[&rules[..], &[Rule::ActingParty]].concat()))
             || (has_claim
                 && match judges_each_clause {
                     true => !find_unexplained_clauses(utterance, &rules).is_empty(),
@@ -191,7 +198,8 @@ impl Step<'_> {
                 && (utterance.matches_any(&[Rule::Hesitation, Rule::HolderMention])
                     || (utterance.matches(Rule::PolicyMention)
                         && !utterance.matches(Rule::SeparateLoss))))
-            || (state.get_claim().is_some() && utterance.matches(Rule::LossDenial)))
+            || (state.get_claim())
+                .is_some_and(|claim| may_deny_loss(utterance, &claim.description)))
             && (self.input.has_gap || self.find_handover_reason(utterance).is_none())
     }
 

@@ -295,7 +295,9 @@ impl Step<'_> {
         } else if utterance.matches(Rule::Correction) || utterance.matches(Rule::Denial) {
             self.apply_denial(utterance);
         } else if utterance.matches(Rule::SmallTalk) {
-            self.remark = "All right, I am listening, so please go ahead.".into();
+            if self.state.get_blocking_doubt().is_none() {
+                self.remark = "All right, I am listening, so please go ahead.".into();
+            }
             self.count_idle_turn();
         } else {
             self.apply_detail(utterance);

@@ -65,7 +65,7 @@ pub(crate) fn have_different_causes(first: &str, second: &str) -> bool {
         && !std::iter::zip(first, second).any(|(left, right)| left && right)
 }
 
-/// Splits `description` at a clause that starts a loss with another cause.
+/// Splits `description` at the first clause that starts a loss with another cause.
 pub(crate) fn split_losses(description: &str) -> Option<(String, String)> {
     let utterance = Utterance::parse(description);
     if PERILS
@@ -84,7 +84,7 @@ pub(crate) fn split_losses(description: &str) -> Option<(String, String)> {
         .cloned()
         .chain(utterance.iter_matches(Rule::ClauseStart))
         .map(|range| range.start);
-    boundaries.find_map(|index| {
+    let (first, rest) = boundaries.find_map(|index| {
         let (first, second) = (
             utterance.get_text(0..index),
             utterance.get_text(index..word_count),
@@ -95,6 +95,10 @@ pub(crate) fn split_losses(description: &str) -> Option<(String, String)> {
                 .all(|text| is_loss(&Utterance::parse(text)))
         };
         (have_different_causes(&first, &second) && are_losses()).then_some((first, second))
+    })?;
+    Some(match split_losses(&first) {
+        Some((first, second)) => (first, format!("{second} {rest}")),
+        None => (first, rest),
     })
 }
 

@@ -505,3 +505,30 @@ fn question_about_another_claim_does_not_close_an_offer_silently() {
         assert!(call.get_last_reply().contains(expected), "{text}");
     }
 }
+
+#[test]
+fn each_of_three_losses_in_one_turn_can_have_a_claim() {
+    let text = "my kitchen flooded and my bike was stolen and the shed burnt down";
+    let call = Conversation::new().play_turns(&[POLICY_WORDS, text, "yes", "yes"]);
+    assert_eq!(call.count_facts("claim"), 3);
+}
+
+#[test]
+fn refusal_that_names_another_claim_gets_the_question_before_the_next_offer() {
+    let mut call = start_call(&["my bike was stolen", "yes", REQUEST]);
+    call.queue_result(ActionStatus::Refused, String::new());
+    call.run_step(Trigger::ActionResult, "no i meant the kitchen");
+    assert!(call.play_turns(&[REQUEST]).is_asking_for_confirmation());
+}
+
+#[test]
+fn recovered_item_gets_a_question_before_the_offer() {
+    for (loss, text, expected) in [
+        ("my bike was stolen", "actually i found the bike", false),
+        ("my bike was stolen", "i've got it back", false),
+        (LOSS, "i found it in the morning", true),
+    ] {
+        let call = Conversation::new().play_turns(&[POLICY_WORDS, loss, text, REQUEST]);
+        assert_eq!(call.is_offering(), expected, "{text}");
+    }
+}

@@ -687,3 +687,31 @@ fn offer_names_its_claim_if_the_caller_may_mean_another_item() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "a contested payout has no refusal")]
+fn known_issue_objection_without_a_policy_number_suspends_the_earlier_payout() {
+    let (call, _) = start_redial(Conversation::new().caller_number);
+    let call = close_line(call.play_turns(&["please cancel the payment"]));
+    assert_eq!(
+        call.suspended_keys.len(),
+        1,
+        "a contested payout has no refusal"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a complaint suspended the payout")]
+fn known_issue_complaint_that_resembles_an_objection_suspends_nothing() {
+    let (call, _) = start_redial(Conversation::new().caller_number);
+    let call = call.play_turns(&[
+        POLICY_WORDS,
+        "yes",
+        "you had no right to hold my money",
+        "no",
+    ]);
+    assert!(
+        close_line(call).suspended_keys.is_empty(),
+        "a complaint suspended the payout"
+    );
+}

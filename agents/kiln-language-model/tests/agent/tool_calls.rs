@@ -683,3 +683,28 @@ async fn words_after_an_approval_pause_its_action_until_a_clear_answer() {
         );
     }
 }
+
+#[tokio::test]
+async fn reasoning_before_the_reply_is_not_spoken() {
+    let reply = filter_text(
+        &json!({}),
+        "\n<think>She may be lying.</think>\nWhat happened?",
+    )
+    .await;
+    assert_eq!(reply, "What happened?");
+}
+
+#[tokio::test]
+#[should_panic(expected = "two writes with different arguments share a key")]
+async fn known_issue_key_is_not_reused_with_other_arguments_on_a_redial() {
+    let mut keys = Vec::new();
+    for arguments in [r#"{"day":"monday"}"#, r#"{"day":"tuesday"}"#] {
+        let (_, mut plan) = run_turn("+1", vec![build_delta(None, None, "visit", arguments)]).await;
+        let action = plan.actions.remove(0);
+        keys.push(action.idempotency_key.or(action.business_key));
+    }
+    assert_ne!(
+        keys[0], keys[1],
+        "two writes with different arguments share a key"
+    );
+}
