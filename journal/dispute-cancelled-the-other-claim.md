@@ -8,4 +8,6 @@
 
 **Fix.** It cancels the claim that it names, or else every unsent payout. Those go first, and one that awaits its turn is paused.
 
-**Test.** `objection_beside_any_other_business_stops_a_delayed_payout` in `kiln-claims`.
+**Failed attempt.** At first any shared item named a claim, and a second test paid the bike after "withdraw the claim, I've found it in the kitchen". Only a turn whose words are all explained now spares another payout.
+
+**Tests.** `mention_of_another_claim_does_not_divert_an_objection` and `objection_beside_any_other_business_stops_a_delayed_payout` in `kiln-claims`.

@@ -15,6 +15,7 @@ that of its sentence, and a modal excuses only the verb that it governs. Droppin
 
 A model's review then found that any "after" or "if" excused its whole sentence, that "and was paid" passed as a question, that advice after a dash or a line break was dropped, and that the token limit cost a
 complete sentence its last word. A condition or a habit ("usually") now excuses only the present tense. A clause with money in the past tense needs a payment whatever its verb, unless it is about a valuation.
+At first any "have" or "was" counted as that tense, which withheld "I have a settlement of 2400 pounds for you".
 
 Asking a second completion to judge the first was rejected: it doubles the latency, and trusts the same model.
 

@@ -6,6 +6,8 @@
 
 **Fix.** A payment tool is one whose name or announcement says so, and is no lookup. Fields about the caller's own charges are skipped, and after a rejection no other tool's result confirms a payment.
 
+**Failed attempt.** At first `update_payment_method` counted as the payment and "Sending 2400 pounds" did not, so the model could deny a payout.
+
 **Cost.** If a payment tool has no such word, the model can neither state nor deny its outcome. The platform still states it.
 
 **Test.** `unrelated_result_confirms_no_payment` in `kiln-language-model`.

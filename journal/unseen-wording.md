@@ -75,6 +75,7 @@ words after an offer and in a loss's subject. A turn counts as wrong even if its
 ## What failed
 
 - A question for any unfamiliar word beside the loss took the first five sets from 46 needless questions to 60, until common verbs and 500 more everyday words were listed.
+- The question about a loss from before the policy number was at first dropped by a goodbye, and with it the claim.
 - Reading back every loss with an unfamiliar word and no first person caught "a deer ran through the patio door".
 - A bag of function words as the test of a plain agreement accepted "yes that's his".
 - Cancelling an unsent payout on unexplained words lost the approval for 10 of 25 harmless turns. The payout is now paused for a question instead.

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
-use crate::outcome_filter::{OutcomeFilter, is_payment_tool};
+use crate::outcome_filter::{OutcomeFilter, classify_tool};
 use crate::pause::Pause;
 use crate::tool_call::ActionFields;
 use crate::tool_facts::ToolFacts;
@@ -130,7 +130,7 @@ impl LanguageModelAgent {
             .map(|(name, tool)| ToolFacts {
                 name: name.clone(),
                 needs_consent: tool.consent.is_some(),
-                is_payment: is_payment_tool(name, tool),
+                payment_evidence: classify_tool(name, tool),
                 was_rejected: state.rejected_tools.contains(name),
                 result: state.trusted_values[name].clone(),
                 may_have_applied: state.unsettled_tools.contains(name)

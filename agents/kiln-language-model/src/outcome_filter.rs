@@ -40,7 +40,7 @@ const HABIT_WORDS: &str =
 /// Beside these, money is not a payment to the caller.
 const VALUATION_WORDS: &str = "offer offered cover covered covers excess deductible limit premium cost costs worth value valued estimate estimated \
     quote quoted assessed calculated damage stolen taken lost spent claimed entitled eligible due owed available ready pending waiting awaiting \
-    need needs asked requested requesting checking noted added question questions details method option options choice accept approve declined refused";
+    need needs asked requested requesting checking noted recorded checked looked invoice bill maximum added question questions details method option options choice accept approve declined refused";
 const CORRECTION: &str = "Sorry, I cannot confirm that.";
 
 fn is_listed(list: &str, word: &str) -> bool {
@@ -61,19 +61,31 @@ fn split_words(text: &str) -> Vec<String> {
         .collect()
 }
 
-/// Returns whether the name of `tool`, or what the platform says when it runs, is about a payment.
-pub(crate) fn is_payment_tool(name: &str, tool: &ToolSettings) -> bool {
+/// Returns what a success of `tool` shows about a payment, by its name and what the platform says when it runs.
+pub(crate) fn classify_tool(name: &str, tool: &ToolSettings) -> Evidence {
     let templates = (tool.consent.iter().flatten())
         .filter(|(name, _)| is_listed("announcement succeeded", name))
         .map(|(_, text)| text.as_str());
-    (tool.is_write() || !is_read_name(name))
-        && (templates.chain([name]).flat_map(split_words)).any(|word| {
-            [
-                "pay", "paid", "refund", "reimburs", "settle", "disburs", "money", "funds",
-            ]
-            .iter()
-            .any(|stem| word.contains(stem))
-        })
+    let words = Vec::from_iter(templates.chain([name]).flat_map(split_words));
+    let has_stem = |stems: &str| {
+        stems
+            .split(' ')
+            .any(|stem| words.iter().any(|word| word.contains(stem)))
+    };
+    let has_amount = has_stem("pound dollar euro amount");
+    if (is_read_name(name) && !tool.is_write())
+        || contains_word(&split_words(name), "method details")
+    {
+        Evidence::Absent
+    } else if has_stem("pay paid refund reimburs settle disburs money funds")
+        || (has_amount && has_stem("send sent transfer credit"))
+    {
+        Evidence::Confirmed
+    } else if has_amount {
+        Evidence::Possible
+    } else {
+        Evidence::Absent
+    }
 }
 
 /// Returns whether the clause `words` may say, with any verb, that money has moved.
@@ -87,9 +99,17 @@ fn may_state_payment(words: &[String]) -> bool {
             && words[1] == "your"
             && is_listed("account bank", &words[2])
     });
-    let has_past_verb = (start.windows(2))
-        .any(|pair| is_listed(PAYMENT_NOUNS, &pair[0]) && pair[1].ends_with("ed"));
-    let is_past = has_past_verb || contains_word(start, PAST_MARKERS);
+    let main_words = Vec::from_iter(
+        start
+            .iter()
+            .filter(|word| !is_listed(MODIFIERS, word) || is_listed("the their", word)),
+    );
+    let is_past = main_words.windows(2).any(|pair| {
+        (is_listed(PAYMENT_NOUNS, pair[0])
+            || is_listed("has have ive weve youve hasnt havent we", pair[0]))
+            && (pair[1].ends_with("ed")
+                || is_listed("been gone went hit left come came put", pair[1]))
+    }) || start.windows(3).any(|words| words == ["you", "are", "now"]);
     let has_arrived = has_destination
         && (is_past
             || start

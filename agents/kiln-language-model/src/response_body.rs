@@ -14,7 +14,9 @@ pub(crate) const FAILURE_VALUES: &str =
 const PENDING_VALUES: &str = "pending processing queued in_progress in_transit";
 
 /// As a top-level `status`, these may only say that the request was well formed.
-const ENVELOPE_VALUES: &str = "ok success successful true 200 201";
+const ENVELOPE_VALUES: &str = "ok success successful done complete completed true 200 201";
+/// The status of one of these is not that of the request.
+const UNRELATED_STEMS: &str = "email sms notif kyc claim policy customer account address";
 const SUCCESS_FLAGS: &str = "ok success successful succeeded paid approved";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -31,16 +33,30 @@ struct Field<'a> {
     /// In lower case, without separators.
     name: String,
     value: &'a Value,
+    /// Its name, or else that of its object, has one of [`UNRELATED_STEMS`].
+    is_unrelated: bool,
 }
 
-fn collect_fields<'a>(value: &'a Value, depth: usize, fields: &mut Vec<Field<'a>>) {
+fn collect_fields<'a>(
+    value: &'a Value,
+    depth: usize,
+    is_unrelated: bool,
+    fields: &mut Vec<Field<'a>>,
+) {
     for element in value.as_array().into_iter().flatten() {
-        collect_fields(element, depth, fields);
+        collect_fields(element, depth, is_unrelated, fields);
     }
     for (name, value) in value.as_object().into_iter().flatten() {
         let name = name.to_lowercase().replace(['_', '-'], "");
-        fields.push(Field { depth, name, value });
-        collect_fields(value, depth + 1, fields);
+        let is_unrelated = !name.contains("pay")
+            && (is_unrelated || UNRELATED_STEMS.split(' ').any(|stem| name.contains(stem)));
+        fields.push(Field {
+            depth,
+            name,
+            value,
+            is_unrelated,
+        });
+        collect_fields(value, depth + 1, is_unrelated, fields);
     }
 }
 
@@ -83,7 +99,16 @@ fn classify_status(tool: &ToolSettings, status: &Value) -> BodyOutcome {
 }
 
 impl Field<'_> {
-    fn may_report_failure(&self) -> bool {
+    fn may_report_failure(&self, tool: &ToolSettings) -> bool {
+        if self.name.ends_with("code") && matches!(self.value.as_u64(), Some(400..600)) {
+            return true;
+        } else if (self.value.is_string()
+            && tool.success_values.is_some()
+            && classify_status(tool, self.value) == BodyOutcome::Success)
+            || (tool.consent.is_none() && is_listed("canceled cancelled", self.value))
+        {
+            return false;
+        }
         let is_error = ["error", "fail", "decline", "reject"]
             .iter()
             .any(|stem| self.name.contains(stem));
@@ -113,32 +138,38 @@ fn classify_fields(tool: &ToolSettings, fields: &[Field]) -> BodyOutcome {
             return outcome;
         }
     }
-    if fields.iter().any(Field::may_report_failure) {
+    if fields.iter().any(|field| field.may_report_failure(tool)) {
         return BodyOutcome::Unknown;
     } else if tool.consent.is_none() && (status.is_some() || tool.success_values.is_none()) {
         // Other statuses may describe what was created.
         return BodyOutcome::Success;
     }
-    let statuses = (fields.iter())
-        .filter(|field| field.is_status() && (field.depth > 0 || field.name != "status"));
-    let depth = statuses.clone().map(|field| field.depth).min();
+    let statuses = (fields.iter()).filter(|field| field.is_status());
+    let has_own_status = status.is_some() || statuses.clone().any(|field| !field.is_unrelated);
     let outcomes = Vec::from_iter(
-        (statuses.filter(|field| Some(field.depth) == depth))
-            .map(|field| classify_status(tool, field.value)),
+        (statuses.filter(|field| {
+            !(is_listed(ENVELOPE_VALUES, field.value) || (has_own_status && field.is_unrelated))
+        }))
+        .map(|field| classify_status(tool, field.value)),
     );
     let has_value = |expected| {
-        (fields.iter())
-            .any(|field| field.value.is_string() && classify_status(tool, field.value) == expected)
+        (fields
+            .iter()
+            .filter(|field| field.value.is_string() && !field.is_unrelated))
+        .any(|field| classify_status(tool, field.value) == expected)
     };
+    let has_proof = tool.success_values.is_none()
+        || status.is_some()
+        || !outcomes.is_empty()
+        || has_value(BodyOutcome::Success);
     if outcomes.contains(&BodyOutcome::Pending)
         || (outcomes.is_empty() && has_value(BodyOutcome::Pending))
     {
         BodyOutcome::Pending
-    } else if outcomes.contains(&BodyOutcome::Success)
-        || match tool.success_values {
-            Some(_) => status.is_some() || (outcomes.is_empty() && has_value(BodyOutcome::Success)),
-            None => outcomes.is_empty(),
-        }
+    } else if has_proof
+        && outcomes
+            .iter()
+            .all(|outcome| *outcome == BodyOutcome::Success)
     {
         BodyOutcome::Success
     } else {
@@ -166,7 +197,7 @@ pub(crate) fn classify_body(tool: &ToolSettings, result: &Value) -> BodyOutcome 
         Value::Object(_) if is_set(&result["errors"]) => BodyOutcome::Failure,
         Value::Object(_) => {
             let mut fields = Vec::new();
-            collect_fields(result, 0, &mut fields);
+            collect_fields(result, 0, false, &mut fields);
             classify_fields(tool, &fields)
         }
         _ => match classify_status(tool, result) {

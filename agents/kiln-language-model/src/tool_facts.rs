@@ -25,7 +25,8 @@ pub(crate) enum Evidence {
 pub(crate) struct ToolFacts {
     pub name: String,
     pub needs_consent: bool,
-    pub is_payment: bool,
+    /// What its success shows about a payment.
+    pub payment_evidence: Evidence,
     pub was_rejected: bool,
     /// Null unless its last call succeeded.
     pub result: Value,
@@ -46,15 +47,17 @@ impl ToolFacts {
 
 /// Returns whether the caller has been paid. `words` are the names under which a result may report that.
 pub(crate) fn find_payment_evidence(tools: &[ToolFacts], words: &[&str]) -> Evidence {
-    let has_payment_tool = tools.iter().any(|tool| tool.is_payment);
+    let mut payment_tools =
+        (tools.iter()).filter(|tool| tool.payment_evidence == Evidence::Confirmed);
+    let has_payment_tool = payment_tools.clone().any(|tool| tool.needs_consent);
     // A rejection is about this payment, which another tool's result need not be.
-    let is_rejected = (tools.iter()).any(|tool| tool.is_payment && tool.was_rejected);
-    let own = tools.iter().map(|tool| match tool.is_payment {
-        true => tool.get_evidence(),
-        false if tool.needs_consent && !has_payment_tool => {
-            tool.get_evidence().min(Evidence::Possible)
-        }
-        false => Evidence::Absent,
+    let is_rejected = payment_tools.any(|tool| tool.was_rejected);
+    let own = tools.iter().map(|tool| {
+        tool.get_evidence()
+            .min(match tool.needs_consent && !has_payment_tool {
+                true => Evidence::Possible,
+                false => tool.payment_evidence,
+            })
     });
     let reported = tools
         .iter()

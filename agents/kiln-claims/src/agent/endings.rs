@@ -224,8 +224,12 @@ impl Step<'_> {
                     .state
                     .has_only_earlier_approval(claim, self.state.payout),
             });
-        let names_other_claim = (self.find_only_named_claim(utterance))
-            .map(|claim| Some(claim) != self.state.get_claim());
+        let selection = self.resolve_selection(utterance);
+        let names_other_claim = (selection.claim_id.filter(|_| selection.is_certain)).map(|id| {
+            self.state
+                .get_claim()
+                .is_none_or(|claim| claim.claim_id != id)
+        });
         // Each cancellation waits for the one before, so these are first.
         if blocks_payout || self.state.get_claim().is_none() || names_other_claim.is_none() {
             self.cancel_unsent_payouts();

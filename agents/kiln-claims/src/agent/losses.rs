@@ -1,5 +1,7 @@
 //! Turns descriptions into claims.
 
+use kiln_agent::{Ending, Trigger};
+
 use super::details::{MAX_TEXT_CHARACTERS, redact_text};
 use super::doubts::Doubt;
 use super::read_back::ReadBack;
@@ -200,6 +202,11 @@ impl Step<'_> {
         };
         if may_open && self.is_claim_ready() && self.state.is_description_hedged {
             self.ask_about_description();
+            if self.closing == Closing::End(Ending::HangUp)
+                && self.input.trigger() != Trigger::ActionResult
+            {
+                self.closing = Closing::NextQuestion;
+            }
         } else if may_open && self.is_claim_ready() {
             if let Some((first, second)) = split_losses(&self.state.description) {
                 self.append_detail(&second);

@@ -20,8 +20,9 @@ pub(super) const POSITION_RULES: [Rule; 6] = [
     Rule::CurrentClaim,
 ];
 /// The words that these match cannot change which claim a turn means.
-const SELECTION_RULES: [Rule; 5] = [
+const SELECTION_RULES: [Rule; 6] = [
     Rule::SelectionWord,
+    Rule::ClaimWithdrawal,
     Rule::Payout,
     Rule::Status,
     Rule::Cover,
@@ -47,8 +48,8 @@ pub(super) struct Selection {
     pub(super) claim_id: Option<String>,
     /// Every word of the turn is accounted for, and none points to another claim.
     pub(super) is_certain: bool,
-    /// No reference points to another claim.
-    is_consistent: bool,
+    /// The turn names the claim itself, as in "the kitchen offer", and refers to no other.
+    is_explicit: bool,
     has_exclusion: bool,
 }
 
@@ -162,7 +163,13 @@ impl Step<'_> {
                 && !has_unknown_order
                 && !self.input.has_gap
                 && !utterance.has_unknown_word(),
-            is_consistent: is_consistent && !has_unknown_order,
+            is_explicit: is_consistent
+                && !has_unknown_order
+                && (utterance.iter_matches(Rule::ClaimName)).any(|name| {
+                    references
+                        .iter()
+                        .any(|reference| name.contains(&reference.range.start))
+                }),
             has_exclusion: !excluded_ids.is_empty(),
         }
     }
@@ -171,10 +178,12 @@ impl Step<'_> {
         self.resolve_selection(utterance).claim_id
     }
 
-    /// Returns the claim that `utterance` refers to, if it refers to no other.
+    /// Returns the claim that `utterance` is about, if it does more than mention an item of it.
     pub(super) fn find_only_named_claim(&self, utterance: &Utterance) -> Option<&Claim> {
         let selection = self.resolve_selection(utterance);
-        let claim_id = selection.claim_id.filter(|_| selection.is_consistent)?;
+        let claim_id = selection
+            .claim_id
+            .filter(|_| selection.is_explicit || selection.is_certain)?;
         Some(self.state.find_claim(&claim_id)?.0)
     }
 

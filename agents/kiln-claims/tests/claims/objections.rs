@@ -341,3 +341,20 @@ fn refusal_during_the_lookup_is_followed_by_no_offer() {
         assert!(!call.is_offering(), "{text}");
     }
 }
+
+#[test]
+fn mention_of_another_claim_does_not_divert_an_objection() {
+    for text in [
+        "i want to withdraw the claim i've just found it in the kitchen",
+        "the offer is too low you gave me more for the kitchen",
+        "i want to dispute that amount the first one was fine",
+    ] {
+        let call = Conversation::new().open_claim();
+        let mut call = call.play_turns(&["my bike was stolen", "yes"]).hear_offer();
+        let claim_id = call.plan.labels["claim"].clone();
+        call.report_status(ActionStatus::Delayed);
+        call.say_turn(text);
+        assert!(call.plan.actions[0].arguments.contains(&claim_id), "{text}");
+        assert_eq!(call.cancelled_keys, [claim_id], "{text}");
+    }
+}

@@ -380,10 +380,23 @@ fn approval_after_a_refusal_gets_the_offer_again() {
         ("okay you can pay it now", true),
         ("i don't think i'll accept", false),
         ("what happens if i accept", false),
+        ("i'll have it looked at by a builder first", false),
+        ("i have it written down", false),
     ] {
         let mut call = play_call(&[POLICY_WORDS, LOSS, REQUEST]);
         call.queue_result(ActionStatus::Refused, String::new());
         call.run_step(Trigger::ActionResult, "not yet");
         assert_eq!(call.play_turns(&[text]).is_offering(), expected, "{text}");
+    }
+}
+
+#[test]
+fn question_about_a_loss_outlasts_a_goodbye_or_a_request() {
+    let loss = "the velux window is smashed";
+    for turns in [
+        [loss, POLICY_WORDS, "yes that's all thanks", "yes"],
+        [POLICY_WORDS, loss, REQUEST, "yes"],
+    ] {
+        assert_eq!(play_call(&turns).count_facts("claim"), 1, "{turns:?}");
     }
 }

@@ -25,6 +25,11 @@ const TOOLS: &str = r#"
     url = "/"
     business_key = "repair"
     consent = { terms = "It costs 80 pounds.", announcement = "Booking." }
+    [tool.accept]
+    description = ""
+    url = "/"
+    business_key = "accept"
+    consent = { terms = "It is 5 pounds.", announcement = "Sending 5 pounds." }
     [tool.visit]
     description = ""
     url = "/"
@@ -528,6 +533,9 @@ async fn general_statement_is_spoken() {
         "The money is sent within five days.",
         "Once it has been approved and it has been paid, you get a text.",
         "You have cover of 50000 pounds.",
+        "I have a settlement of 2400 pounds for you.",
+        "You have 30 days to request the payout.",
+        "The amount was £350.",
         "We have an offer of 2400 pounds for you.",
         "I have noted that 200 pounds in cash was stolen.",
         "The money will be in your account in three days.",
@@ -707,4 +715,15 @@ async fn known_issue_key_is_not_reused_with_other_arguments_on_a_redial() {
         keys[0], keys[1],
         "two writes with different arguments share a key"
     );
+}
+
+#[tokio::test]
+async fn tool_that_sends_an_amount_is_a_payment() {
+    let state = json!({"trusted_values": {"accept": {}}});
+    for (text, is_spoken) in [
+        ("It has been paid.", true),
+        ("It has not been paid.", false),
+    ] {
+        assert_eq!(filter_text(&state, text).await == text, is_spoken, "{text}");
+    }
 }
