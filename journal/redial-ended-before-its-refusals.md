@@ -9,6 +9,8 @@ number, beside a word about the loss, over a repeated offer or in its last words
 
 **Fix.** A closing step with a refusal or a lookup can request another, up to 32. They do not wait for the archive. Any turn that refers to the payment or the approval in unexplained words puts the payout in question.
 
+At first a caller's name beside "my claim", or "I'm chasing the payout I approved", counted as such words. An independent test parked payouts with them.
+
 A list of refusals in one plan was rejected: it changes the log's format, and would not help with the lookup.
 
 **Cost.** More redials on a policy with an unpaid claim get the read-back and "you still want your earlier claim to be paid" as questions.

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
 use crate::outcome_filter::{OutcomeFilter, classify_tool};
-use crate::pause::Pause;
+use crate::pause::{Pause, build_question};
 use crate::tool_call::ActionFields;
 use crate::tool_facts::ToolFacts;
 
@@ -186,7 +186,7 @@ impl LanguageModelAgent {
                 "not done, because another tool call of this reply failed or is unfinished"
             );
             ensure!(
-                ending == Ending::Transfer || state.pause.get_question().is_none(),
+                ending == Ending::Transfer || !state.pause.needs_question(),
                 "not done: the caller must first say whether the unfinished request is still wanted"
             );
             (planned.ending, state.is_ending) = (Some(ending), true);
@@ -268,16 +268,22 @@ impl StreamingAgent for LanguageModelAgent {
         let answer = state
             .pause
             .apply_input(input, approved.is_some(), follow_up);
-        match (answer, approved) {
-            (Some(false), Some((action, consent))) => {
+        match (answer, approved.clone()) {
+            (Some(false), Some((action, consent, _))) => {
                 return Ok(Reply::new(&self.prompts.filler).cancel_action(action, consent));
             }
             (Some(true), _) => return Ok(Reply::new(follow_up)),
             _ => {}
         }
-        let question = state.pause.get_question();
+        let question = (approved.filter(|_| state.pause.needs_question()))
+            .map(|(.., terms)| build_question(&terms));
         let reply = self
-            .stream_completions(state, input, speech, question.unwrap_or(follow_up))
+            .stream_completions(
+                state,
+                input,
+                speech,
+                question.as_deref().unwrap_or(follow_up),
+            )
             .await?;
         Ok(if state.pause.is_active() {
             reply.pause_release()
@@ -288,13 +294,18 @@ impl StreamingAgent for LanguageModelAgent {
 }
 
 impl LanguageModelAgent {
-    /// Returns the latest action that the caller has approved and that has no outcome.
-    fn find_approved_action(&self, state: &State) -> Option<(Action, Consent)> {
+    /// Returns the latest action that the caller has approved and that has no outcome, and its terms.
+    fn find_approved_action(&self, state: &State) -> Option<(Action, Consent, String)> {
         state.pending_calls.iter().rev().find_map(|call| {
             let templates = self.settings.tools.get(&call.name)?.consent.clone()?;
+            let fields = state.writes.get(&call.name)?;
+            let terms = fields
+                .render_template(&templates["terms"])
+                .unwrap_or_default();
             Some((
-                state.writes.get(&call.name)?.to_action(&call.name),
+                fields.to_action(&call.name),
                 Consent::from_templates(templates),
+                terms,
             ))
         })
     }
@@ -348,16 +359,14 @@ impl LanguageModelAgent {
             }
         }
         Ok(Reply::new(
-            if !has_answered && !state.is_ending && state.pause.get_question().is_none() {
+            if !has_answered && !state.is_ending && !state.pause.needs_question() {
                 self.settings
                     .apology
                     .as_deref()
                     .unwrap_or("Sorry, I could not do that. How else can I help?")
-            } else if let Some(question) = state.pause.get_question().filter(|_| !state.is_ending) {
-                question
-            } else if filter.has_corrected
-                && !state.is_ending
-                && !speech.get_text().trim_end().ends_with('?')
+            } else if !state.is_ending
+                && (state.pause.needs_question()
+                    || (filter.has_corrected && !speech.get_text().trim_end().ends_with('?')))
             {
                 follow_up
             } else {

@@ -6,9 +6,13 @@ use kiln_agent::{HeardHistory, StepInput, Trigger};
 use kiln_consent::{Grammar, PhraseClass};
 use serde::{Deserialize, Serialize};
 
-const QUESTION: &str = "Your last request is not finished. Do you still want it?";
+const QUESTION: &str = "Do you still want it?";
 /// After these, the action stays paused, and the end of the call parks it.
 const MAX_QUESTION_COUNT: u32 = 3;
+
+pub(crate) fn build_question(terms: &str) -> String {
+    format!("You approved this, and it is not finished: {terms} {QUESTION}")
+}
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -26,15 +30,14 @@ impl Pause {
         matches!(self, Self::Active { .. })
     }
 
-    /// Returns the question that must end the reply.
-    pub fn get_question(&self) -> Option<&'static str> {
+    /// Returns whether the reply must end with [`build_question`].
+    pub fn needs_question(&self) -> bool {
         matches!(
             self,
             Self::Active {
                 turn_count: ..=MAX_QUESTION_COUNT
             }
         )
-        .then_some(QUESTION)
     }
 
     /// Returns whether the action is still wanted, if `input` answers the question about that.

@@ -193,7 +193,11 @@ impl Step<'_> {
             || (self.may_mean_earlier_payout()
                 && state.due_cancellations.is_empty()
                 && state.proposed_cancellations.is_empty());
-        let rules = [&POSITION_RULES[..], &[Rule::PolicyAgreement]].concat();
+        let rules = [
+            &POSITION_RULES[..],
+            &[Rule::PolicyAgreement, Rule::RedialReason],
+        ]
+        .concat();
         let is_unexplained = || {
             has_unexplained_match(utterance, Rule::PaymentQualifier, &POSITION_RULES)
                 || !find_unexplained_clauses(utterance, &rules).is_empty()
@@ -216,8 +220,10 @@ impl Step<'_> {
                             || (utterance.matches(Rule::ApprovalSubject)
                                 && has_unfamiliar_word(
                                     utterance,
-                                    &[&rules[..], &NARRATIVE_RULES].concat(),
+                                    &[&rules[..], &NARRATIVE_RULES, &[Rule::Introduction]].concat(),
                                 ))
+                            || (utterance.matches(Rule::RedialReason)
+                                && has_unexplained_match(utterance, Rule::Hesitation, &rules))
                             || (has_unexplained_match(utterance, Rule::ApprovalSubject, &rules)
                                 && is_unexplained())
                     }

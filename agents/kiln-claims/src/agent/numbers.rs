@@ -40,7 +40,9 @@ fn are_nearly_equal(left: &str, right: &str) -> bool {
 fn is_foreign_phone_number(utterance: &Utterance, number: &Match<String>) -> bool {
     const MAX_PREFIX_WORDS: usize = 12;
     let Range { start, end } = number.range;
-    utterance.matches(Rule::ContactContext)
+    // The rest of an incomplete number may follow in the next turn.
+    PHONE_DIGITS.contains(&number.value.len())
+        && utterance.matches(Rule::ContactContext)
         && (utterance.matches_in(
             Rule::ForeignNumberPrefix,
             start.saturating_sub(MAX_PREFIX_WORDS)..start,
@@ -108,6 +110,13 @@ impl Step<'_> {
                         && utterance.matches_in(Rule::OtherPartyContext, 0..number.range.start))
             }
             false if self.state.has_policy() && is_foreign_phone_number(utterance, number) => true,
+            false
+                if has_claim
+                    && number.range.start == 0
+                    && self.follows_foreign_prefix(utterance) =>
+            {
+                true
+            }
             false => {
                 self.state.has_policy()
                     && utterance.matches_in(Rule::ReferenceContext, 0..number.range.start)
@@ -115,6 +124,21 @@ impl Step<'_> {
                     && (has_claim || is_loss(utterance))
             }
         }
+    }
+
+    /// Returns whether the last detail introduces `utterance` as another party's phone number.
+    fn follows_foreign_prefix(&self, utterance: &Utterance) -> bool {
+        let details = Utterance::parse(&self.state.unsent_details);
+        let word_count = details.words.len();
+        let text = format!(
+            "{} {}",
+            details.get_text(word_count.saturating_sub(6)..word_count),
+            utterance.words.join(" ")
+        );
+        let sentence = Utterance::parse(&text);
+        self.state.unsent_details.ends_with(" is")
+            && find_dictation(&sentence, "", "")
+                .is_some_and(|number| is_foreign_phone_number(&sentence, &number))
     }
 
     /// Keeps an incomplete number as a detail if `utterance` does not continue it. It may be an amount or a reference.

@@ -93,8 +93,11 @@ fn get_action_id(result: &ActionResult) -> [u32; 3] {
 impl Step<'_> {
     pub(super) fn is_payout_refusal(&self, utterance: &Utterance) -> bool {
         let state = &*self.state;
-        let is_offer_open =
-            self.has_payout_result() || matches!(state.payout, Payout::Offered | Payout::Requested);
+        // The end of the call parks a delayed payout, long after its offer.
+        let is_parked =
+            (self.input.results.iter()).any(|result| result.status() == ActionStatus::Parked);
+        let is_offer_open = (self.has_payout_result() && !is_parked)
+            || matches!(state.payout, Payout::Offered | Payout::Requested);
         state.iter_claims().next().is_some()
             && (utterance.matches(Rule::PaymentRefusal)
                 || ((state.has_stated_offer

@@ -265,8 +265,6 @@ impl Step<'_> {
             .then(|| self.state.description.clone());
         if !self.apply_business(utterance) {
             self.apply_remark(utterance, confirmation, partial_digits);
-        } else if matches!(confirmation, Some(Confirmation::Loss(_))) && !is_loss(utterance) {
-            self.state.confirmation = confirmation;
         }
         if let Some(description) = unassigned_loss {
             self.repeat_separate_loss_question(description);

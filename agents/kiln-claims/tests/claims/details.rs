@@ -450,6 +450,7 @@ fn only_the_callers_current_phone_is_a_contact_number() {
         ("the plumber's phone number is", false),
         ("the other driver's mobile is", false),
         ("my mobile's", true),
+        ("call me on my wife's mobile", true),
         ("if i'm not in ring me on", true),
         ("ask the plumber to call me on", true),
         ("i'm at my sister's call me on", true),
@@ -487,6 +488,8 @@ fn request_beside_another_item_on_a_redial_gets_the_question_about_the_claim() {
 
 #[test]
 fn goodbye_beside_a_yes_does_not_drop_the_separate_loss() {
+    let call = start_call(&["my bike was stolen", "yes that's all one incident"]);
+    assert_eq!(call.count_facts("claim"), 1);
     for turns in [&["yes that's all"][..], &["yes maybe thanks bye", "yes"]] {
         let call = start_call(&["my bike was stolen"]).play_turns(turns);
         assert_eq!(call.count_facts("claim"), 2, "{turns:?}");
@@ -531,4 +534,20 @@ fn recovered_item_gets_a_question_before_the_offer() {
         let call = Conversation::new().play_turns(&[POLICY_WORDS, loss, text, REQUEST]);
         assert_eq!(call.is_offering(), expected, "{text}");
     }
+}
+
+#[test]
+fn foreign_number_in_its_own_turn_is_no_contact_number() {
+    let notes = start_call(&["the plumber's phone number is", "07700900123"]).join_notes();
+    assert!(notes.contains("is 07700900123") && !notes.contains("contact_number"));
+}
+
+#[test]
+#[should_panic(expected = "the plumber's phone is the contact number")]
+fn known_issue_foreign_number_in_two_turns_is_no_contact_number() {
+    let notes = start_call(&["the plumber's phone number is 07700", "900123"]).join_notes();
+    assert!(
+        !notes.contains("contact_number"),
+        "the plumber's phone is the contact number"
+    );
 }

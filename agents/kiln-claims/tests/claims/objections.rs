@@ -358,3 +358,21 @@ fn mention_of_another_claim_does_not_divert_an_objection() {
         assert_eq!(call.cancelled_keys, [claim_id], "{text}");
     }
 }
+
+#[test]
+fn farewell_neither_pauses_nor_cancels_a_delayed_payout() {
+    for text in [
+        "no thanks",
+        "that's all i need thanks bye",
+        "i think that's everything thanks",
+    ] {
+        let mut call = start_delayed_payout();
+        call.say_turn(text);
+        assert!(!call.plan.pauses_release(), "{text}");
+        let mut call = start_delayed_payout();
+        call.queue_result(ActionStatus::Parked, String::new());
+        (call.input.is_closing, call.input.has_gap) = (Some(true), true);
+        call.run_step(Trigger::ActionResult, text);
+        assert!(call.cancelled_keys.is_empty(), "{text}");
+    }
+}

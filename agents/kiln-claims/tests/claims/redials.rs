@@ -460,6 +460,23 @@ fn hang_up_before_the_policy_lookup_suspends_the_earlier_payout() {
         ),
         (&["hello it's kiara patel"], POLICY_WORDS, 0),
         (&["has it been paid"], POLICY_WORDS, 0),
+        (
+            &["this is mrs patel calling about my claim"],
+            POLICY_WORDS,
+            0,
+        ),
+        (
+            &["i accepted the offer earlier and i'm chasing it up"],
+            POLICY_WORDS,
+            0,
+        ),
+        (
+            &["i'm ringing to check on the payout i approved"],
+            POLICY_WORDS,
+            0,
+        ),
+        (&["i accepted the offer by mistake"], POLICY_WORDS, 1),
+        (&["i accepted the offer too quickly"], POLICY_WORDS, 1),
     ] {
         let (call, _) = start_redial(Conversation::new().caller_number);
         let call = close_line_after(call.play_turns(turns), last_words);

@@ -391,12 +391,12 @@ fn approval_after_a_refusal_gets_the_offer_again() {
 }
 
 #[test]
-fn question_about_a_loss_outlasts_a_goodbye_or_a_request() {
-    let loss = "the velux window is smashed";
-    for turns in [
-        [loss, POLICY_WORDS, "yes that's all thanks", "yes"],
-        [POLICY_WORDS, loss, REQUEST, "yes"],
-    ] {
-        assert_eq!(play_call(&turns).count_facts("claim"), 1, "{turns:?}");
-    }
+fn question_about_a_loss_outlasts_a_goodbye() {
+    let turns = [
+        "the velux window is smashed",
+        POLICY_WORDS,
+        "yes that's all thanks",
+        "yes",
+    ];
+    assert_eq!(play_call(&turns).count_facts("claim"), 1);
 }

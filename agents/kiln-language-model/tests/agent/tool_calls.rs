@@ -673,6 +673,7 @@ async fn words_after_an_approval_pause_its_action_until_a_clear_answer() {
             input.transcript = turn.to_string();
             let text;
             (text, plan) = run_step(&model, &input).await;
+            assert_eq!(text.contains("Urgent: true."), plan.pauses_release());
             input.state.clone_from(&plan.next_state);
             input.heard = vec![kiln_protocol::dialogue::HeardReply {
                 text,
