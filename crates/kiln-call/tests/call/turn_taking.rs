@@ -229,3 +229,34 @@ fn known_issue_pause_after_a_complete_clause_is_not_interrupted() {
         "the agent started in a pause of the caller's turn"
     );
 }
+
+/// A lost "the" and lost silence are the same frames.
+#[test]
+#[should_panic(expected = "the agent started in a protected pause")]
+fn known_issue_pause_after_a_lost_function_word_is_not_interrupted() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("the water came through the ceiling");
+    session.before_frame = Box::new(|_| kiln_protocol::frame::CallerFrame::LOST);
+    session.send_word_part("the", 0..18);
+    session.before_frame = Box::new(|_| 0);
+    assert!(
+        session.wait_for_agent() >= 4_000,
+        "the agent started in a protected pause"
+    );
+}
+
+/// Until its transcript arrives, each noise may be the next digit.
+#[test]
+#[should_panic(expected = "over 5 s of dead air")]
+fn known_issue_noise_does_not_prolong_the_wait_inside_a_number() {
+    let mut session = Session::start_after_greeting();
+    session.say_sentence("four one five two");
+    let start = session.get_time();
+    session.send_silence(4_600);
+    session.send_noise();
+    session.wait_for_agent();
+    assert!(
+        (session.get_time() - start).as_millis() < 5_000,
+        "over 5 s of dead air"
+    );
+}
