@@ -9,6 +9,6 @@ greeting for 29 s, and another "Sorry, I missed that" for 31 s.
 skipped words stay in the segment's text with no frames, because the text identifies the prompt.
 
 **Changed check.** The independent check required every prompt to start at its first frame. It now also accepts the start of a word, if
-nothing is skipped and a takeover's logged segment starts exactly there.
+nothing is skipped and a takeover's logged segment starts exactly there, once for each such segment.
 
 **Test.** `greeting_ends_although_takeovers_keep_interrupting_it`.

@@ -15,6 +15,7 @@
 
 **Cost.** While gateways stall, a silent failure is detected 500 ms later.
 
-**Open.** The margin is small: those three runs paid 3, 1 and 1 SIP calls. A stall that is longer than the timeout still moves calls.
+**Open.** The margin is small: those three runs paid 3, 1 and 1 SIP calls, and a later one with seed 4 paid none and failed. Few callers reach
+a hold within 75 s. A stall that is longer than the timeout still moves calls, and a move during the terms repeats the offer.
 
 **Test.** `only_repeated_stalls_are_starvation`, `timeout_is_doubled_while_several_peers_have_recently_stalled`.

@@ -128,16 +128,17 @@ def check_audio_order(call: Call, history: History) -> Iterator[str]:
         yield "an older epoch played after a newer one"
     replies = [frame for frame in played if frame.word.kind == REPLY]
     prompts = [frame for frame in played if frame.word.kind == PROMPT]
+    continuations = list(list_prompt_continuations(call))
     for previous_frame, frame in itertools.chain(*map(itertools.pairwise, (replies, prompts))):
         previous, word = previous_frame.word, frame.word
         actual = (word.word_index, word.position)
         is_word_complete = previous.position == previous.length - 1
         if word.kind == PROMPT:
-            is_ordered = word.frame_index in (0, previous.frame_index + 1) or (
-                word.position == 0
-                and word.frame_index <= previous.frame_index
-                and word.frame_index in list_prompt_continuations(call)
-            )
+            is_ordered = word.frame_index in (0, previous.frame_index + 1)
+            repeats_word = word.position == 0 and 0 < word.frame_index <= previous.frame_index
+            if repeats_word and word.frame_index in continuations:
+                continuations.remove(word.frame_index)
+                is_ordered = True
         elif frame.epoch != previous_frame.epoch:
             is_ordered = word.position == 0
         elif (word.turn, word.step) != (previous.turn, previous.step):

@@ -267,6 +267,14 @@ def start_apology_inside_prompt(history: History, call: Call) -> None:
     call.played.insert(index, call.played[index]._replace(word=word))
 
 
+@expect_violation("audio_disorder", "played after")
+def repeat_prompt_word_without_takeover(history: History, call: Call) -> None:
+    remove_records(call, "epoch_raised")
+    words = (frame.word for frame in call.played)
+    index = next(i for i, word in enumerate(words) if word.kind == PROMPT and word.word_index == 1)
+    call.played.insert(index, call.played[index])
+
+
 @expect_violation("audio_disorder", "older epoch")
 def play_older_epoch(history: History, call: Call) -> None:
     call.played.append(call.played[find_played_index(call, REPLY)])

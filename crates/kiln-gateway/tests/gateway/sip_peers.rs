@@ -375,17 +375,18 @@ fn settings_that_cannot_work_are_rejected() {
 fn gateway_with_one_silent_call_reports_a_cut_once_its_probes_are_unanswered() {
     let mut cluster = Cluster::start();
     let mut carrier = Carrier::new(cluster.start_gateway().sip_address);
+    let started_at = std::time::Instant::now();
     let allow_header = "Allow: INVITE, ACK, OPTIONS, BYE\r\n";
     let answer = carrier.send_request("INVITE", allow_header, &carrier.build_sdp("sendrecv"));
-    // A pause of this process rightly makes a probe time out, so the six answers may take several rounds.
-    wait_until(|| {
-        cluster.lock_controller().carrier_verdicts.clear();
-        for status in ["200 OK", "405 Method Not Allowed"].repeat(3) {
-            let probe = carrier.answer_request("OPTIONS", status, "");
-            assert_eq!(find_line(&probe, "From: "), find_line(&answer, "To: "));
-        }
-        !(cluster.lock_controller().carrier_verdicts).contains(&Some(false))
-    });
+    let (mut answered_at, mut has_paused) = (started_at, false);
+    for status in ["200 OK", "405 Method Not Allowed"].repeat(3) {
+        let probe = carrier.answer_request("OPTIONS", status, "");
+        assert_eq!(find_line(&probe, "From: "), find_line(&answer, "To: "));
+        has_paused |= answered_at.elapsed() >= kiln_gateway::core::CARRIER_PROBE_TIMEOUT;
+        answered_at = std::time::Instant::now();
+    }
+    // A measured pause of this process rightly makes a probe time out.
+    assert!(has_paused || !(cluster.lock_controller().carrier_verdicts).contains(&Some(false)));
     cluster.wait_for_controller(|state| state.carrier_verdicts.contains(&Some(false)));
 }
 

@@ -1277,3 +1277,19 @@ fn stop_without_comfort_noise_is_a_stall_if_the_source_announces_its_pauses() {
         );
     }
 }
+
+/// The source has sent under 3 s of silence, which could be a hangover.
+#[test]
+#[should_panic(expected = "the adopter logged the stall as silence")]
+fn known_issue_stall_in_speech_is_a_loss_for_over_15_s_before_a_long_silence() {
+    let mut line = Line::new();
+    line.receiver = RtpReceiver::new(true);
+    line.receiver.assume_continuous_source();
+    line.receiver.assume_interrupted_speech();
+    line.receiver.configure(line.now, [None, None], true);
+    line.advance_ms(20_000);
+    assert!(
+        !line.take_summary().contains('.'),
+        "the adopter logged the stall as silence"
+    );
+}
