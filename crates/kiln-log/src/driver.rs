@@ -465,6 +465,14 @@ impl Driver {
     }
 
     fn publish_status(&mut self) {
+        let replica_ids = self
+            .node
+            .members()
+            .iter()
+            .filter(|member| !member.is_down)
+            .chain([self.node.member()])
+            .filter_map(ReplicaId::from_member);
+        (self.membership).set_running_groups(replica_ids.map(|id| id.group), read_clock());
         let status = self.build_status();
         for problem in status
             .problems
@@ -508,15 +516,7 @@ impl Driver {
             subject: self.node.member().name.clone(),
             detail: detail.to_owned(),
         });
-        let replica_ids = self
-            .node
-            .members()
-            .iter()
-            .filter(|member| !member.is_down)
-            .chain([self.node.member()])
-            .filter_map(ReplicaId::from_member);
-        let missing_groups = (self.membership.active_groups.iter())
-            .filter(|&&group| replica_ids.clone().all(|id| id.group != group));
+        let missing_groups = self.membership.iter_missing_groups();
         let group_problems = missing_groups.map(|group| Problem {
             kind: "log_group_missing".to_owned(),
             subject: format!("log group {group}"),

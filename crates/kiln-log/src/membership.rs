@@ -8,6 +8,7 @@
 //! claims the slot's next generation in the archive, and one whose disk has an earlier generation
 //! is retired.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -181,8 +182,8 @@ impl Identity {
     }
 }
 
-/// The identity, the owner of its slot and the active log groups.
-type Registration = (Identity, SlotOwner, Vec<u16>);
+/// The identity, the owner of its slot, and the active log groups with the start of their listing.
+type Registration = (Identity, SlotOwner, Vec<u16>, Timestamp);
 
 enum Command {
     /// Holds the id that the archive must have, unless the group is new.
@@ -198,7 +199,10 @@ pub(crate) struct Membership {
     commands: Sender<Command>,
     results: Receiver<Result<Registration, RunError>>,
     /// The log groups that may hold calls.
-    pub active_groups: Vec<u16>,
+    active_groups: Vec<u16>,
+    groups_listed_at: Timestamp,
+    /// When each group that has run was found to have stopped; `Timestamp::MAX` while it runs.
+    group_stop_times: BTreeMap<u16, Timestamp>,
     state: State,
 }
 
@@ -240,9 +244,10 @@ impl Membership {
                         }
                         result => {
                             (has_joined, has_failed) = (has_joined || result.is_ok(), false);
+                            let listed_at = kiln_net::read_clock();
                             let groups = archive.list_active_groups().unwrap_or_default();
                             let _ = result_sender
-                                .send(result.map(|owner| (own.clone(), owner, groups)));
+                                .send(result.map(|owner| (own.clone(), owner, groups, listed_at)));
                         }
                     }
                     match command_receiver.recv_timeout(if has_joined {
@@ -266,6 +271,8 @@ impl Membership {
             commands,
             results,
             active_groups: Vec::new(),
+            groups_listed_at: Timestamp::ZERO,
+            group_stop_times: BTreeMap::new(),
             state: State::AwaitingPeers,
         })
     }
@@ -275,11 +282,25 @@ impl Membership {
         self.state == State::Joined
     }
 
+    /// Records which log groups have a running replica.
+    pub fn set_running_groups(&mut self, groups: impl Iterator<Item = u16>, now: Timestamp) {
+        (self.group_stop_times.values_mut()).for_each(|time| *time = now.min(*time));
+        (self.group_stop_times).extend(groups.map(|group| (group, Timestamp::MAX)));
+    }
+
+    /// Lists the groups that were still active after they had stopped. An earlier listing may have one
+    /// that has drained since.
+    pub fn iter_missing_groups(&self) -> impl Iterator<Item = &u16> {
+        (self.active_groups.iter()).filter(|group| {
+            (self.group_stop_times.get(group)).is_none_or(|&time| time <= self.groups_listed_at)
+        })
+    }
+
     /// Exchanges what the archive and the peers know. Fails if the replica must exit.
     pub fn update(&mut self, peers: &mut Peers, now: Timestamp) -> Result<(), RunError> {
         for result in self.results.try_iter() {
-            let (identity, owner, groups) = result?;
-            self.active_groups = groups;
+            let (identity, owner, groups, listed_at) = result?;
+            (self.active_groups, self.groups_listed_at) = (groups, listed_at);
             (self.identity, self.state) = (identity, State::Joined);
             peers.merge_slot_owner(self.identity.id.slot.into(), &owner);
         }
