@@ -96,7 +96,7 @@ impl Step<'_> {
         // The end of the call parks a delayed payout, long after its offer.
         let is_parked =
             (self.input.results.iter()).any(|result| result.status() == ActionStatus::Parked);
-        let is_offer_open = (self.has_payout_result() && !is_parked)
+        let is_offer_open = (self.has_payout_result() && (!is_parked || state.is_payout_paused()))
             || matches!(state.payout, Payout::Offered | Payout::Requested);
         state.iter_claims().next().is_some()
             && (utterance.matches(Rule::PaymentRefusal)

@@ -1,6 +1,6 @@
 //! What the log shows about the caller's consent to one action.
 
-use kiln_consent::{Defect, Script, Verdict};
+use kiln_consent::{Defect, Grammar, PhraseClass, Script, Verdict};
 use kiln_protocol::dialogue::ActionId;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{
@@ -103,6 +103,9 @@ pub(super) fn build_evidence(
         .for_each(|record| evidence.apply_record(record));
     let (verdict, defect) = match kiln_consent::decide(&evidence, 0, 0) {
         Verdict::Unanswered => (EvidenceVerdict::Unanswered, None),
+        Verdict::Refused if are_refusals_later_answers(id, judged, &evidence) => {
+            (EvidenceVerdict::Other, None)
+        }
         Verdict::Refused => (EvidenceVerdict::Refused, None),
         Verdict::Other => (EvidenceVerdict::Other, None),
         Verdict::Unclear(defect) => (EvidenceVerdict::Unclear, Some(defect)),
@@ -143,6 +146,41 @@ pub(super) fn build_evidence(
         speech_in_hold: turns.collect(),
         transcript: list_lines(&records[first_index..]),
     })
+}
+
+/// Returns whether each refusal in `evidence` is a mere "no" to a question that the agent asked after the hold, such as
+/// "Is there anything else?". A question that pauses the release is about the action.
+fn are_refusals_later_answers(
+    id: ActionId,
+    records: &[Record],
+    evidence: &kiln_consent::Evidence,
+) -> bool {
+    let mut agent_steps = (records.iter())
+        .skip_while(
+            |record| !matches!(&record.kind, Some(Kind::HoldCompleted(hold)) if hold.id == id),
+        )
+        .filter_map(|record| match &record.kind {
+            Some(Kind::StepCommitted(step)) if step.consent.is_none() => {
+                Some((record.frame_count, step))
+            }
+            _ => None,
+        });
+    let Some((question_frame, _)) = agent_steps.clone().next() else {
+        return false;
+    };
+    let grammar = Grammar::get_english();
+    !agent_steps.any(|(_, step)| step.plan.pauses_release())
+        && (evidence
+            .get_turns()
+            .iter()
+            .filter(|turn| turn.class == PhraseClass::Refusal))
+        .all(|turn| {
+            let (first_word, rest) = turn.text.split_once(' ').unwrap_or((&turn.text, ""));
+            turn.frames.start > question_frame
+                && first_word == "no"
+                && grammar.classify(rest, "") != PhraseClass::Refusal
+                && !grammar.has_cancellation(&turn.text)
+        })
 }
 
 fn iter_kinds(records: &[Record]) -> impl Iterator<Item = &Kind> {

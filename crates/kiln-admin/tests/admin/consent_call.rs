@@ -169,6 +169,22 @@ impl ConsentCall {
         self
     }
 
+    /// Commits the approval and completes its hold. The agent then asks a question with `plan`.
+    pub fn ask_after_hold(mut self, plan: Plan) -> Self {
+        self = self.say_turns(&["yes", ""]);
+        self.kinds.pop();
+        self.kinds.extend([
+            Kind::HoldCompleted(HoldCompleted { id: ID }),
+            Kind::StepCommitted(StepCommitted {
+                turn: 2,
+                step: 1,
+                plan,
+                ..Default::default()
+            }),
+        ]);
+        self
+    }
+
     /// Gives the steps the agent versions 1, 2 and so on.
     pub fn raise_agent_versions(mut self) -> Self {
         for kind in &mut self.kinds {

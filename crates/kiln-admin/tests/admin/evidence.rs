@@ -282,3 +282,25 @@ fn duplicate_of_an_action_without_consent_is_not_shown_as_sent() {
         (ActionState::Duplicate, false)
     );
 }
+
+#[test]
+fn no_to_a_later_question_does_not_prevent_execution() {
+    for (text, pauses_release, is_executable) in [
+        ("no thanks", false, true),
+        ("no thanks", true, false),
+        ("no don't pay", false, false),
+    ] {
+        let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+        let plan = kiln_protocol::dialogue::Plan {
+            pauses_release: Some(pauses_release),
+            ..Default::default()
+        };
+        let mut call = ConsentCall::new(1, 0, 900)
+            .ask_after_hold(plan)
+            .say_turns(&[text]);
+        let id = call.finish_call(&fixture, ActionStatus::Parked);
+        assert!(resolve_action(&admin, &id, Decision::Execute, false).is_err());
+        let result = resolve_action(&admin, &id, Decision::Execute, true);
+        assert_eq!(result.is_ok(), is_executable, "{text} {result:?}");
+    }
+}
