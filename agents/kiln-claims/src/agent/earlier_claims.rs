@@ -74,10 +74,15 @@ impl Step<'_> {
     }
 
     /// The claims system returns the caller's first claim for any description. Returns the one earlier
-    /// claim that has the described item and cause instead, if `returned` has another cause.
+    /// claim that has the described item and cause instead, if `returned` has another cause. Among several, one may
+    /// fit by chance, so the caller must then have said that the loss is a separate one.
     pub(super) fn choose_described_claim(&self, returned: Claim) -> Claim {
         let description = &self.state.description;
+        let other_count = (self.state.earlier_claims.iter())
+            .filter(|(claim, _)| claim.claim_id != returned.claim_id)
+            .count();
         if returned.is_existing
+            && (other_count == 1 || self.state.iter_policy_claims().next().is_some())
             && have_different_causes(&returned.description, description)
             && let [index] = self.find_earlier_claims(&Utterance::parse(description), 2)[..]
             && let (claim, _) = &self.state.earlier_claims[index]
@@ -121,18 +126,19 @@ impl Step<'_> {
                 .iter()
                 .map(|index| state.earlier_claims[*index].clone()),
         );
-        let is_certain = is_request && self.resolve_selection(utterance).is_certain;
+        let follows_offer = self.state.payout == Payout::Offered || self.is_refusal_stored;
+        let is_certain = self.resolve_selection(utterance).is_certain;
         self.state.other_claims.truncate(loaded_count);
-        // Details beside a request describe the current loss, whatever words they share with an earlier one.
-        let names_claim = !is_loss(utterance)
-            && (is_certain
-                || is_other
-                || self.state.payout == Payout::Offered
-                || self.is_refusal_stored
-                || utterance.matches(Rule::Payout) && utterance.matches(Rule::ItemPayout));
-        if !indexes.is_empty() && (names_claim || objects_to_payout(utterance)) {
+        // Details describe the current loss, whatever words they share with another caller's claim.
+        let is_objection = objects_to_payout(utterance);
+        let names_claim = (is_request || follows_offer || is_objection)
+            && (is_objection || !is_loss(utterance))
+            && (is_other
+                || utterance.matches(Rule::ItemPayout)
+                || (is_certain && utterance.matches(Rule::DefiniteSubject)));
+        if !indexes.is_empty() && names_claim {
             self.load_earlier_claims(&indexes);
-        } else if utterance.matches(Rule::Payout)
+        } else if (utterance.matches(Rule::Payout) || (follows_offer && !is_loss(utterance)))
             && (!indexes.is_empty() || has_claim_reference(utterance))
         {
             push_unique(&mut self.state.doubts, Doubt::Claim);

@@ -63,7 +63,8 @@ define_rules! {
     EverydayPhrase = everyday_phrase, Contrast = contrast, OtherSubject = other_subject, Party = party, NumberIntroduction = number_introduction, ClaimMention = claim_mention, TransferObjection = transfer_objection, OwnPolicyContext = own_policy_context, StrayDigits = stray_digits, ExplicitSeparateLoss = explicit_separate_loss, Abandonment = abandonment, OtherPartyContext = other_party_context, LossOwnership = loss_ownership, NarrativeWord = narrative_word, Reassurance = reassurance,
     Enquiry = enquiry, ApprovalSubject = approval_subject, Reconsideration = reconsideration, OwnLoss = own_loss, DetailWord = detail_word, LossName = loss_name,
     NumberContext = number_context, ForeignNumberPrefix = foreign_number_prefix, ForeignNumberSuffix = foreign_number_suffix,
-    ActingParty = acting_party, Recovery = recovery, ClaimName = claim_name, RedialReason = redial_reason, Introduction = introduction, Acceptance = acceptance,
+    ActingParty = acting_party, Recovery = recovery, ClaimName = claim_name, RedialReason = redial_reason, Introduction = introduction,
+    DefiniteSubject = definite_subject, Acceptance = acceptance,
 }
 
 fn get_pattern(rule: Rule) -> &'static Pattern {

@@ -732,3 +732,60 @@ fn known_issue_complaint_that_resembles_an_objection_suspends_nothing() {
         "a complaint suspended the payout"
     );
 }
+
+#[test]
+fn random_details_never_select_another_callers_claim() {
+    let losses = [
+        "upstairs the kitchen flooded",
+        "the smoke damaged the furniture",
+        "a pipe burst in the garage",
+    ];
+    let details = [
+        "",
+        "upstairs",
+        "i mean the one upstairs",
+        "we moved the furniture into the garage",
+        losses[0],
+    ];
+    let requests = [
+        "",
+        "what's the offer",
+        "any update",
+        "no wait don't pay that",
+    ];
+    for seed in 0..200 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut call = Conversation::new();
+        for (loss, caller_number) in losses.into_iter().zip(["+441", "+442", "+443"]) {
+            call = call.redial();
+            call.caller_number = caller_number;
+            call = call.play_turns(&[POLICY_WORDS, loss]);
+        }
+        let claim_id = call.plan.labels["claim"].clone();
+        call = call
+            .redial()
+            .play_turns(&[POLICY_WORDS, losses.choose(&mut rng).unwrap()]);
+        for _ in 0..10 {
+            if call.is_offering() {
+                assert_eq!(
+                    call.plan.labels["claim"],
+                    claim_id,
+                    "seed {seed}: {:#?}",
+                    &call.replies[12..]
+                );
+                call.queue_result(ActionStatus::Withdrawn, String::new());
+            }
+            let text = match call.is_asking_for_confirmation() {
+                true => "yes".into(),
+                false if call.is_asking_to_cancel() => "no".into(),
+                false => [
+                    *details.choose(&mut rng).unwrap(),
+                    requests.choose(&mut rng).unwrap(),
+                ]
+                .join(" "),
+            };
+            call.say_turn(text.trim());
+            call.finish_actions();
+        }
+    }
+}
