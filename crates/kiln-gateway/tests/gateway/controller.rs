@@ -55,6 +55,8 @@ pub struct ControllerState {
     pub free_call_count: Option<u32>,
     /// Frames are recorded but not acknowledged.
     pub is_log_stalled: bool,
+    /// Only acknowledgements extend a lease.
+    pub has_expiring_leases: bool,
     pub caller_number: String,
     pub frames: Vec<CallerFrame>,
     pub late_packets: Vec<kiln_protocol::record::LatePacket>,
@@ -474,7 +476,9 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
         }
         state.advance_paths(Vec::new());
         // Like the stamps, the lease never expires.
-        if let Some(route) = state.paths.as_ref().and_then(MediaPaths::get_playout_route) {
+        if let Some(route) = state.paths.as_ref().and_then(MediaPaths::get_playout_route)
+            && !state.has_expiring_leases
+        {
             state.push_control(route, Reply::LeaseRenewed(u64::MAX));
         }
         for Link {

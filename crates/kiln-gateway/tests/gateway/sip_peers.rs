@@ -591,6 +591,7 @@ fn request_is_retransmitted_on_a_new_connection_if_its_own_closes() {
 #[test]
 fn update_that_waits_for_a_controller_delays_no_later_request() {
     let mut cluster = Cluster::start();
+    cluster.lock_controller().has_expiring_leases = true;
     let gateway = cluster.start_gateway();
     let (mut carrier, _) = start_call(&cluster, &gateway);
     cluster.lock_controller().adopter_name = Some("none".to_owned());
@@ -601,6 +602,7 @@ fn update_that_waits_for_a_controller_delays_no_later_request() {
             carrier.write_request(method, "", "");
         }
         let [_, last_response] = [(); 2].map(|()| carrier.receive_message());
+        assert_status(&last_response, "200");
         last_response.contains(" UPDATE\r\n") && !last_response.contains("Contact: ")
     });
 }
