@@ -1,6 +1,6 @@
 # A detail selected another caller's claim
 
-**Found by** the `archive-outage` benchmark: one of 1,358 callers was paid a claim that another telephone had opened on the same policy. The call was not recorded, so the causes below come from a random test and from the code.
+**Found by** the `archive-outage` benchmark: one of 1,358 callers was paid a claim that another telephone had opened on the same policy. A rerun had 3 such calls of 3,952.
 
 **Cause.** "Upstairs, what's the offer" counted as naming a claim with that word. After an offer, any shared word did, and the question that followed was about the other claim. On a redial, a description could fit one of several claims by chance.
 

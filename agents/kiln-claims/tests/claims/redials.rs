@@ -744,6 +744,7 @@ fn random_details_never_select_another_callers_claim() {
         "",
         "upstairs",
         "i mean the one upstairs",
+        "actually it was the kitchen",
         "we moved the furniture into the garage",
         losses[0],
     ];
