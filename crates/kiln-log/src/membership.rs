@@ -409,4 +409,24 @@ mod tests {
         departures.recv().unwrap();
         assert_eq!(archive.list_active_groups().unwrap(), [0_u16; 0]);
     }
+
+    #[test]
+    fn log_group_that_has_drained_is_never_reported_as_missing() {
+        let identity = Identity {
+            id: ReplicaId { group: 0, slot: 0 },
+            directory: PathBuf::new(),
+            machine: String::new(),
+            archive_id: None,
+            generation: None,
+        };
+        let mut membership = Membership::spawn(identity, Archive::in_memory()).unwrap();
+        let to_time = |seconds| Timestamp::ZERO + Duration::from_secs(seconds);
+        (membership.active_groups, membership.groups_listed_at) = (vec![0, 1, 2, 3], to_time(1));
+        membership.set_running_groups([0, 1, 2].into_iter(), to_time(2));
+        membership.set_running_groups([0].into_iter(), to_time(3));
+        assert_eq!(Vec::from_iter(membership.iter_missing_groups()), [&3]);
+        (membership.active_groups, membership.groups_listed_at) = (vec![0, 2, 3], to_time(11));
+        membership.set_running_groups([0].into_iter(), to_time(12));
+        assert_eq!(Vec::from_iter(membership.iter_missing_groups()), [&2, &3]);
+    }
 }

@@ -442,37 +442,3 @@ fn no_node_is_restarted_onto_a_missing_or_different_archive() {
     crate::operation::edit_file(&directory, |file| file.archive.clear());
     assert_refused("another archive");
 }
-
-#[test]
-fn log_group_that_has_drained_is_never_reported_as_missing() {
-    let directory = ClusterDirectory::new();
-    directory.read_output("cluster up --calls=4");
-    set_log_groups(&directory, &[0, 1]);
-    directory.read_output("cluster reload");
-    wait_until(|| read_status(&directory).0);
-    // A replica lists the active groups when it starts.
-    let restart_replica = |name| {
-        let pid = crate::operation::read_pid(&directory, name);
-        kill_process(pid, Signal::TERM).unwrap();
-        wait_until(|| {
-            rustix::process::test_kill_process(pid).is_err() && read_status(&directory).0
-        });
-    };
-    restart_replica("log-z0m0-0");
-    run_script(&directory, "truncate --size=0 .kiln/data/output/log-*");
-    set_log_groups(&directory, &[0]);
-    directory.read_output("cluster reload");
-    wait_until(|| {
-        run_script(
-            &directory,
-            "ls .kiln/data/run | grep 'log-.*-1.pid' || true",
-        )
-        .is_empty()
-    });
-    restart_replica("log-z1m0-0");
-    let warnings = run_script(
-        &directory,
-        "grep -r log_group_missing .kiln/data/output || true",
-    );
-    assert_eq!(warnings, "");
-}
