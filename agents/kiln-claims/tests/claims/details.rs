@@ -551,3 +551,13 @@ fn known_issue_foreign_number_in_two_turns_is_no_contact_number() {
         "the plumber's phone is the contact number"
     );
 }
+
+#[test]
+#[should_panic(expected = "the separate loss has no claim")]
+fn known_issue_goodbye_beside_another_agreement_does_not_drop_the_separate_loss() {
+    let call = start_call(&["my bike was stolen", "it is that's all goodbye"]);
+    assert!(
+        call.count_facts("claim") == 2 || call.get_last_reply().contains("separate loss?"),
+        "the separate loss has no claim"
+    );
+}

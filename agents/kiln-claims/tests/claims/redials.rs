@@ -790,3 +790,24 @@ fn random_details_never_select_another_callers_claim() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "another caller's claim is selected")]
+fn known_issue_item_beside_a_request_selects_no_claim_of_another_caller() {
+    for text in [
+        "the kitchen what's the offer",
+        "any update i mean the kitchen",
+    ] {
+        let mut call = Conversation::new()
+            .play_turns(&[POLICY_WORDS, "the kitchen flooded"])
+            .redial();
+        call.caller_number = "+442";
+        let call = call.play_turns(&[POLICY_WORDS, "the smoke damaged every room"]);
+        let claim_id = call.plan.labels["claim"].clone();
+        assert_eq!(
+            call.play_turns(&[text]).plan.labels["claim"],
+            claim_id,
+            "another caller's claim is selected"
+        );
+    }
+}
