@@ -102,7 +102,7 @@ impl<Id: Copy + Eq> Client<Id> {
     pub fn open_call(&mut self, now: Timestamp, caller_number: &str, zone: u32) -> CallHandle {
         let open = Open {
             caller_number: caller_number.to_owned(),
-            dialled_number: None,
+            ..Default::default()
         };
         self.send_open(now, open, zone)
     }

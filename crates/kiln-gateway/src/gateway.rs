@@ -420,11 +420,13 @@ impl Gateway {
             CallSource::New {
                 caller_number,
                 dialled_number,
+                playout_evidence,
                 ..
             } => {
                 let open = Open {
                     caller_number: caller_number.clone(),
                     dialled_number: dialled_number.clone(),
+                    playout_evidence: Some((*playout_evidence).into()),
                 };
                 client.send_open(now, open, self.zone)
             }

@@ -63,6 +63,7 @@ pub enum CallSource {
     New {
         caller_number: String,
         dialled_number: Option<String>,
+        playout_evidence: kiln_protocol::record::PlayoutEvidence,
         carrier_state: Option<Bytes>,
     },
     /// The carrier has chosen this gateway for a call in progress. Its stream becomes the owner.

@@ -98,6 +98,7 @@ pub(super) async fn issue_ticket(
                 .dialled_number
                 .map(|text| normalize_number("dialled_number", &text))
                 .transpose()?,
+            ..Default::default()
         },
         cluster: calls
             .cluster

@@ -51,6 +51,7 @@ impl ConsentCall {
             Kind::ConsentPlayed(ConsentPlayed {
                 id: ID,
                 mark: mark.into(),
+                terms_start_frame: None,
             })
         };
         let kinds = vec![

@@ -201,6 +201,7 @@ impl Call {
             let played = ConsentPlayed {
                 id: pending.action_id,
                 mark: pending.mark.into(),
+                terms_start_frame: None,
             };
             self.append_record(Kind::ConsentPlayed(played), context);
         }

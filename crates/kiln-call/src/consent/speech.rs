@@ -45,6 +45,7 @@ impl TemplateReply {
             question_word_count: request.question_word_count,
             invites_key: true,
             omits_terms: Some(true),
+            ..Default::default()
         };
         Self {
             text: request.text,

@@ -79,7 +79,7 @@ impl Refusal {
 /// An `Open` that is accepted and not answered yet. Nothing has been logged for it.
 pub(crate) struct RingingCall {
     pub route: Route,
-    pub caller_number: String,
+    pub open: kiln_protocol::ingest::Open,
     pub agent: crate::agents::CallAgent,
     pub arrived_at: Timestamp,
 }

@@ -127,7 +127,7 @@ impl Fixture {
                             client_index: 0,
                             stream: 0,
                         },
-                        caller_number: String::new(),
+                        open: Default::default(),
                         arrived_at: self.now,
                     });
                 }

@@ -38,7 +38,7 @@ impl Controller {
         self.admission.ringing_calls.push_back(RingingCall {
             agent,
             route,
-            caller_number: open.caller_number,
+            open,
             arrived_at: now,
         });
         self.answer_ringing_calls();
@@ -79,10 +79,7 @@ impl Controller {
         let now = self.context.now;
         while let Some((
             RingingCall {
-                route,
-                caller_number,
-                agent,
-                ..
+                route, open, agent, ..
             },
             result,
         )) = self.admission.poll_ringing_call(now)
@@ -100,7 +97,7 @@ impl Controller {
                     .map_err(|_| Refusal::Log)
             });
             match result {
-                Ok(opened) => _ = self.open_call(route, opened, caller_number, agent),
+                Ok(opened) => _ = self.open_call(route, opened, open, agent),
                 Err(refusal) => self.refuse_open(route, refusal),
             }
         }
@@ -122,7 +119,7 @@ impl Controller {
         &mut self,
         route: Route,
         opened: kiln_log::OpenedCall,
-        caller_number: String,
+        open: Open,
         agent: CallAgent,
     ) -> Result<(), Removed> {
         self.metrics.calls_admitted += 1;
@@ -140,8 +137,8 @@ impl Controller {
         self.agents.select_prompts(agent, &mut self.context.prompts);
         let call_opened = CallOpened {
             agent: self.agents.get_name(agent),
-            caller_number: caller_number.clone(),
-            ..Default::default()
+            caller_number: open.caller_number.clone(),
+            playout_evidence: open.playout_evidence,
         };
         self.append_host_record(
             index,
@@ -155,7 +152,7 @@ impl Controller {
         self.calls[index].call = Some(Box::new(Call::open(
             opened.call_id,
             opened.term,
-            caller_number,
+            open.caller_number,
             &mut self.context,
         )));
         self.calls[index]

@@ -355,6 +355,7 @@ fn build_new_source(
     Some(CallSource::New {
         caller_number: from?,
         dialled_number: to,
+        playout_evidence: kiln_protocol::record::PlayoutEvidence::Marks,
         carrier_state: state.map(|state| state.encode()),
     })
 }

@@ -22,6 +22,7 @@ fn silence_in_a_backlog_extends_a_hold_because_an_info_key_may_follow() {
         let source = CallSource::New {
             caller_number: String::new(),
             dialled_number: None,
+            playout_evidence: Default::default(),
             carrier_state: None,
         };
         let (events, _) = tokio::sync::mpsc::channel(EVENT_QUEUE_LENGTH);

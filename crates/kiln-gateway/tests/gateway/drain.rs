@@ -48,6 +48,7 @@ fn measure_drain_s(outage_s: std::ops::Range<u64>) -> u64 {
     let source = CallSource::New {
         caller_number: String::new(),
         dialled_number: None,
+        playout_evidence: Default::default(),
         carrier_state: None,
     };
     let (events, _) = tokio::sync::mpsc::channel(EVENT_QUEUE_LENGTH);

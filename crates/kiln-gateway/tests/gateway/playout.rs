@@ -50,6 +50,7 @@ fn play_frames(previous_interval: Duration, pause: Duration) -> Vec<Vec<u8>> {
         let source = CallSource::New {
             caller_number: String::new(),
             dialled_number: None,
+            playout_evidence: Default::default(),
             carrier_state: None,
         };
         let (events, _) = tokio::sync::mpsc::channel(EVENT_QUEUE_LENGTH);

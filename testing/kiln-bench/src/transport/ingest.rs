@@ -116,6 +116,7 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
         let open = Open {
             caller_number: caller_number.to_owned(),
             dialled_number: self.dialled_number.clone(),
+            ..Default::default()
         };
         let handle = self.host.get_client().send_open(now, open, zone);
         assert_eq!(

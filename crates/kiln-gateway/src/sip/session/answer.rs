@@ -138,6 +138,7 @@ fn parse_invite(
     let source = CallSource::New {
         caller_number: parse_caller_number(invite).ok_or(MALFORMED)?,
         dialled_number: parse_dialled_number(invite),
+        playout_evidence: kiln_protocol::record::PlayoutEvidence::Reports,
         carrier_state: Some(CarrierState::Sip(answered_state).encode()),
     };
     Ok((state, source))

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kiln_gateway::core::*;
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::record::{CloseReason, PlayoutEvidence};
 use rand::Rng;
 use tokio::sync::mpsc;
 
@@ -147,6 +147,10 @@ impl Signalling {
                     Phase::Answering,
                     CallSource::New {
                         dialled_number: None,
+                        playout_evidence: match self.is_sip {
+                            true => PlayoutEvidence::Reports,
+                            false => PlayoutEvidence::Marks,
+                        },
                         caller_number,
                         carrier_state,
                     },
