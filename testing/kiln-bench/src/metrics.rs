@@ -74,6 +74,8 @@ define_mergeable! {
         pub by_trunk: BTreeMap<String, TurnMetrics>,
         /// Steady turns by whether they need a claims request.
         pub by_tool_use: BTreeMap<String, TurnMetrics>,
+        /// Steady turns of free speech, which excludes numbers and short answers.
+        pub free_speech_turns: TurnMetrics,
         /// Voice-to-voice time of steady turns, by the index of their window after warm-up.
         pub windows: BTreeMap<u64, LatencyHistogram>,
         /// Voice-to-voice time of all turns, by the index of their window in the run.
@@ -206,6 +208,9 @@ impl Metrics {
             Period::Fault => update(&mut self.fault_turns, turn),
             Period::Steady => {
                 update(&mut self.steady_turns, turn);
+                if turn.kind.is_free_speech() {
+                    update(&mut self.free_speech_turns, turn);
+                }
                 let tool_use = if turn.kind.uses_tool() {
                     "tool"
                 } else {

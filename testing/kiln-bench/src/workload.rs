@@ -30,6 +30,9 @@ const MAX_PHASE_S: f64 = 604_800.0;
 /// Highest load, as a multiple of the rated capacity.
 const MAX_LOAD_FRACTION: f64 = 100.0;
 
+/// The minimum interval of RFC 3550, which most stacks use.
+pub(crate) const DEFAULT_RTCP_INTERVAL_MS: f64 = 5000.0;
+
 /// A parsed and validated workload. `docs/benchmarking.md` describes every key.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -106,6 +109,20 @@ pub struct Trunk {
     pub echo_loss_db: Option<f64>,
     /// Delay of that echo, drawn once for each call.
     pub echo_delay_ms: Option<LogNormal>,
+    /// Share of SIP calls whose carrier sends RTCP reports.
+    #[serde(default = "get_default_rtcp_probability")]
+    pub rtcp_probability: f64,
+    /// Mean interval between those reports.
+    #[serde(default = "get_default_rtcp_interval_ms")]
+    pub rtcp_interval_ms: f64,
+}
+
+fn get_default_rtcp_probability() -> f64 {
+    0.5
+}
+
+fn get_default_rtcp_interval_ms() -> f64 {
+    DEFAULT_RTCP_INTERVAL_MS
 }
 
 /// One `[caller.<name>]` table.
@@ -334,6 +351,8 @@ impl Claims {
 impl Trunk {
     fn validate(&self) -> Result<()> {
         check_probability("weight", self.weight)?;
+        check_probability("rtcp_probability", self.rtcp_probability)?;
+        check_range("rtcp_interval_ms", self.rtcp_interval_ms, 100.0, 120_000.0)?;
         check_range("delay_ms", self.delay_ms, 0.0, 2000.0)?;
         check_range("loss_burst_frames", self.loss_burst_frames, 1.0, 1000.0)?;
         if let Some(level) = self.noise_floor_dbfs {

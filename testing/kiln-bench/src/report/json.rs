@@ -32,6 +32,8 @@ impl Report {
             "cpu_cores": self.describe_cpu(),
             "peak_memory_mib": self.describe_memory(),
             "voice_to_voice_fault_ms": describe_latency(&callers.fault_turns.voice_to_voice),
+            "voice_to_voice_free_speech_ms": describe_latency(&callers.free_speech_turns.voice_to_voice),
+            "free_speech_turns": describe_turns(&callers.free_speech_turns),
             "answer_ms": describe_latency(&callers.steady_turns.answer),
             "frame_ack_ms": describe_latency(frame_ack),
             "frame_ack_fault_ms": describe_latency(&callers.frame_ack_fault),

@@ -7,8 +7,9 @@ use serde_json::Value;
 use super::measurements::Verdict;
 use super::merged::Report;
 
-const LATENCY_ROWS: [(&str, &str); 13] = [
+const LATENCY_ROWS: [(&str, &str); 14] = [
     ("Voice-to-voice", "voice_to_voice_ms"),
+    ("  of free speech", "voice_to_voice_free_speech_ms"),
     ("  in fault windows", "voice_to_voice_fault_ms"),
     ("Answer on tool turns", "answer_ms"),
     ("Barge-in to silence", "barge_in_silence_ms"),

@@ -12,6 +12,7 @@ use crate::FRAME_DURATION;
 use crate::metrics::Metrics;
 use crate::session::{FinishedCall, Session, SessionSettings};
 use crate::timeline::{CallEvent, EndReason};
+use crate::transport::rtcp::Reception;
 use crate::transport::{
     CallKey, Disconnection, NetworkTransport, Transport, TransportEvent, TransportEventKind,
 };
@@ -62,6 +63,10 @@ impl Transport for RecordingTransport<'_> {
 
     fn press_key(&mut self, call: CallKey, key: u8) {
         self.inner.press_key(call, key);
+    }
+
+    fn send_report(&mut self, call: CallKey, reception: &Reception) {
+        self.inner.send_report(call, reception);
     }
 
     fn disconnect(&mut self, call: CallKey, disconnection: Disconnection) {

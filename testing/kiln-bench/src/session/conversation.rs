@@ -9,6 +9,7 @@ use kiln_models::script::ScriptFrame;
 use kiln_protocol::{CallId, Timestamp};
 
 use super::agent_word::ReceivedFrame;
+use super::reports::ReportSchedule;
 use super::{FinishedCall, SessionSettings};
 use crate::FRAME_DURATION;
 use crate::caller::{Behavior, Caller, CallerOutput, HeardFrame, Prediction, TurnMeter};
@@ -28,6 +29,7 @@ pub(super) struct Conversation<B> {
     pub sequence: u32,
     /// The key whose press starts with the last polled frame.
     pub pressed_key: Option<u8>,
+    pub reports: Option<ReportSchedule>,
     run_start: Timestamp,
     downlink_line: Line,
     /// Agent frames that the caller has not heard yet.
@@ -78,6 +80,8 @@ impl<B: Behavior> Conversation<B> {
             uplink_line: create_line("uplink"),
             sequence: 0,
             pressed_key: None,
+            reports: ReportSchedule::draw(trunk, derive_rng(seed, "reports", 0))
+                .filter(|_| !settings.has_acknowledgements),
             run_start,
             downlink_line: create_line("downlink"),
             downlink_frames: VecDeque::new(),
@@ -95,6 +99,11 @@ impl<B: Behavior> Conversation<B> {
     /// Returns the scheduled time of the caller's next frame.
     fn get_frame_time(&self) -> Duration {
         self.answer_time + FRAME_DURATION * (self.sequence + 1)
+    }
+
+    /// Returns the arrival time at the edge of the oldest agent frame that is still on the line.
+    pub fn get_unheard_time(&self) -> Option<Timestamp> {
+        Some(self.run_start + self.downlink_frames.front()?.edge_time)
     }
 
     /// Records an agent frame at the edge, and passes it to the line.
@@ -124,6 +133,9 @@ impl<B: Behavior> Conversation<B> {
             .pop_front_if(|frame| frame.time <= frame_time)
         {
             self.caller.handle_agent_frame(&frame);
+            if let (true, Some(reports)) = (frame.is_lost, &mut self.reports) {
+                reports.lost_times.push(self.run_start + frame.edge_time);
+            }
         }
         let CallerOutput {
             content,

@@ -2,6 +2,7 @@
 
 mod agent_word;
 mod conversation;
+mod reports;
 mod uplink;
 
 use std::rc::Rc;
@@ -66,6 +67,8 @@ pub(crate) struct SessionSettings<'a> {
 pub(crate) struct Session<B> {
     /// The frames from the next one up to this sequence number continue `next_content`.
     planned_end: u32,
+    /// An RTCP report follows the frame with this sequence number.
+    report_sequence: u32,
     has_finished_turns: bool,
     key: CallKey,
     encoder: ScriptEncoder,
@@ -81,8 +84,10 @@ impl<B: Behavior> Session<B> {
     pub const HEADER_BYTES: usize = std::mem::offset_of!(Self, uplink) + Uplink::HEADER_BYTES;
 
     pub fn new(behavior: B, settings: SessionSettings) -> Self {
+        let conversation = Box::new(Conversation::new(behavior, &settings));
         let mut session = Self {
             planned_end: 0,
+            report_sequence: conversation.reports.as_ref().map_or(u32::MAX, |_| 0),
             has_finished_turns: false,
             key: settings.key,
             encoder: ScriptEncoder::new(derive_seed(settings.seed, "audio", 0)),
@@ -90,7 +95,7 @@ impl<B: Behavior> Session<B> {
                 .trunk
                 .and_then(|trunk| Acoustics::draw(trunk, derive_rng(settings.seed, "acoustics", 0)))
                 .map(Box::new),
-            conversation: Box::new(Conversation::new(behavior, &settings)),
+            conversation,
             next_content: ScriptFrame::Silence,
             uplink: Uplink::new(settings),
             agent_word: AgentWord::default(),
@@ -206,8 +211,25 @@ impl<B: Behavior> Session<B> {
             } else if let ScriptFrame::Caller(word) = &mut self.next_content {
                 word.position += 1;
             }
+            if self.uplink.sent_count > self.report_sequence {
+                self.send_report(is_lost, transport);
+            }
         }
         Ok(())
+    }
+
+    /// Sends an RTCP report with the last frame, unless the line `is_lost` at that time.
+    #[cold]
+    fn send_report(&mut self, is_lost: bool, transport: &mut (impl Transport + ?Sized)) {
+        self.catch_up();
+        let time = self.uplink.get_scheduled_time(self.report_sequence);
+        let unheard_time = self.conversation.get_unheard_time();
+        if let Some(reports) = &mut self.conversation.reports {
+            if !is_lost {
+                transport.send_report(self.key, &reports.take_reception(time, unheard_time));
+            }
+            self.report_sequence += reports.draw_interval();
+        }
     }
 
     /// Passes the buffered frames of both directions to the conversation, in order of time.

@@ -3,6 +3,7 @@
 mod balancer;
 mod carrier;
 pub mod ingest;
+pub mod rtcp;
 mod sip;
 mod timestamping;
 mod twilio;
@@ -142,6 +143,10 @@ pub trait Transport {
     /// Starts a press of the key with the ASCII code `key` in the call's next frame. A transport
     /// without a keypad loses it, which the history check reports.
     fn press_key(&mut self, _call: CallKey, _key: u8) {}
+
+    /// Sends an RTCP report after the call's last frame, if the protocol has them. The first one
+    /// starts the call's reception statistics.
+    fn send_report(&mut self, _call: CallKey, _reception: &rtcp::Reception) {}
 
     /// Ends an answered call. `Released` follows within a bounded time.
     fn disconnect(&mut self, call: CallKey, disconnection: Disconnection);

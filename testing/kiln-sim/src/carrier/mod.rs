@@ -6,12 +6,13 @@ pub(crate) mod network;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kiln_bench::transport::rtcp::{PacketHeader, Reception, Reporter, SenderState};
 use kiln_bench::transport::{
     CallKey, Disconnection, Transport, TransportEvent, TransportEventKind,
 };
 use kiln_client::CallCredentials;
 use kiln_gateway::core::LegOutcome;
-use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
+use kiln_protocol::{Audio, FRAME_BYTES, Timestamp, ZONE_COUNT};
 use rand::Rng;
 
 use self::network::{LATENCY, Leg, Reply, Request, get_gateway_address};
@@ -51,6 +52,7 @@ struct Call {
     reported_gateways: Vec<u32>,
     /// The highest CSeq received.
     sequence: u32,
+    reporter: Option<Reporter>,
 }
 
 #[derive(Default)]
@@ -147,6 +149,11 @@ impl Carrier<'_, '_> {
             }
             // Like many carriers, this one plays RTP from any of the call's gateways.
             Reply::Media(bytes) if !is_twilio || leg == call.leg => {
+                if let (Some(reporter), Some(header)) =
+                    (&mut call.reporter, PacketHeader::parse(&bytes))
+                {
+                    reporter.push_packet(arrived_at, header);
+                }
                 let parse = if is_twilio {
                     media::parse_media_message
                 } else {
@@ -399,6 +406,7 @@ impl Transport for Carrier<'_, '_> {
             frame_count: 0,
             reported_gateways: Vec::new(),
             sequence: 0,
+            reporter: None,
         };
         self.state.calls.insert(0, call);
         self.request_leg(0, zone, 1);
@@ -431,6 +439,22 @@ impl Transport for Carrier<'_, '_> {
                 false => Request::Key(digit),
             };
             self.send_request(self.state.calls[&number].leg, request);
+        }
+    }
+
+    fn send_report(&mut self, key: CallKey, reception: &Reception) {
+        let Some(number) = self.find_number(key).filter(|_| !self.is_twilio()) else {
+            return;
+        };
+        let call = self.get_call(number);
+        let sender = SenderState {
+            ssrc: number as u32,
+            rtp_timestamp: call.frame_count.saturating_sub(1) * FRAME_BYTES as u32,
+            packet_count: call.frame_count,
+        };
+        let report = (call.reporter.get_or_insert_default()).build_report(reception, sender);
+        if let [Some((leg, _)), _] = self.list_receivers(number) {
+            self.send_request(leg, Request::Media(report));
         }
     }
 

@@ -12,6 +12,7 @@ use rtp_types::{RtpPacket, RtpPacketBuilder};
 use rustc_hash::FxHashMap;
 
 use crate::speech::KEY_PRESS_FRAMES;
+use crate::transport::rtcp::{PacketHeader, Reception, Reporter, SenderState};
 use crate::transport::timestamping::{DatagramReader, enable_timestamps};
 use crate::transport::{CallKey, CarrierLink, DenseMap};
 
@@ -24,7 +25,6 @@ const EVENT_KEYS: &[u8] = b"0123456789*#";
 /// The last packet of a key press is sent three times.
 const EVENT_PACKET_COUNT: u8 = KEY_PRESS_FRAMES + 2;
 const EVENT_VOLUME: u8 = 10;
-const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 const MAX_PACKET_BYTES: usize = 512;
 /// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
@@ -34,6 +34,9 @@ struct Stream {
     ssrc: u32,
     sequence_number: u16,
     timestamp: u32,
+    /// The packets of this SSRC, including those that the line lost.
+    packet_count: u32,
+    reporter: Option<Box<Reporter>>,
     link: Arc<CarrierLink>,
     /// The highest sequence number received from `peer`.
     received_sequence_number: Option<u16>,
@@ -50,6 +53,11 @@ struct KeyPress {
 }
 
 impl Stream {
+    fn advance_sequence(&mut self) {
+        self.sequence_number = self.sequence_number.wrapping_add(1);
+        self.packet_count = self.packet_count.wrapping_add(1);
+    }
+
     /// Sends the next packet of the key press in progress, unless the line `is_lost`.
     fn send_event(&mut self, socket: &UdpSocket, is_lost: bool) {
         let Some(mut press) = self.key_press else {
@@ -57,7 +65,7 @@ impl Stream {
         };
         press.packet_count += 1;
         self.key_press = Some(press).filter(|press| press.packet_count < EVENT_PACKET_COUNT);
-        self.sequence_number = self.sequence_number.wrapping_add(1);
+        self.advance_sequence();
         let frame_count = press.packet_count.min(KEY_PRESS_FRAMES);
         let end_flag = u8::from(frame_count == KEY_PRESS_FRAMES) << 7;
         let [high, low] = (u16::from(frame_count) * FRAME_BYTES as u16).to_be_bytes();
@@ -91,9 +99,11 @@ impl Stream {
 
 pub(super) struct AgentPacket {
     pub source: SocketAddr,
-    /// With its arrival time. `None` for silence or a keep-alive packet.
-    pub audio: Option<(Timestamp, Audio)>,
-    sequence_number: u16,
+    /// The arrival time.
+    pub time: Timestamp,
+    /// `None` for silence, a keep-alive packet or RTCP.
+    pub audio: Option<Audio>,
+    header: PacketHeader,
 }
 
 pub(super) struct MediaSockets {
@@ -146,25 +156,27 @@ impl MediaSockets {
 
     /// Starts the call's stream or moves it to `peer`.
     pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr, link: Arc<CarrierLink>) {
-        let previous = self.take_stream(key);
-        let key_press = previous.as_ref().and_then(|stream| stream.key_press);
-        let copy = previous.as_ref().and_then(|stream| stream.copy.clone());
-        let (ssrc, sequence_number, timestamp) = previous.map_or_else(rand::random, |stream| {
-            (stream.ssrc, stream.sequence_number, stream.timestamp)
-        });
-        self.streams.insert(
-            key.0,
-            Stream {
+        let stream = match self.take_stream(key) {
+            Some(previous) => Stream {
                 peer,
-                ssrc,
-                sequence_number,
-                timestamp,
                 link,
                 received_sequence_number: None,
-                key_press,
-                copy,
+                ..previous
             },
-        );
+            None => Stream {
+                peer,
+                ssrc: rand::random(),
+                sequence_number: rand::random(),
+                timestamp: rand::random(),
+                packet_count: 0,
+                reporter: None,
+                link,
+                received_sequence_number: None,
+                key_press: None,
+                copy: None,
+            },
+        };
+        self.streams.insert(key.0, stream);
         self.keys.insert((key.0 / self.calls_per_socket, peer), key);
     }
 
@@ -210,7 +222,7 @@ impl MediaSockets {
         };
         let socket = &self.sockets[key.0 / self.calls_per_socket];
         stream.send_event(socket, audio.is_none());
-        stream.sequence_number = stream.sequence_number.wrapping_add(1);
+        stream.advance_sequence();
         stream.timestamp = stream.timestamp.wrapping_add(FRAME_BYTES as u32);
         let Some(audio) = audio else { return true };
         let packet = RtpPacketBuilder::new()
@@ -219,22 +231,36 @@ impl MediaSockets {
         stream.send_packet(socket, packet.payload(&audio[..]))
     }
 
-    /// Appends the RTP packets that are waiting on a socket to `packets`.
+    pub fn send_report(&mut self, key: CallKey, reception: &Reception) {
+        let Some(stream) = self.streams.get_mut(key.0) else {
+            return;
+        };
+        let sender = SenderState {
+            ssrc: stream.ssrc,
+            rtp_timestamp: stream.timestamp,
+            packet_count: stream.packet_count,
+        };
+        let report = (stream.reporter.get_or_insert_default()).build_report(reception, sender);
+        if stream.link.can_send() {
+            // A failed send is a lost datagram.
+            let _ = self.sockets[key.0 / self.calls_per_socket].send_to(&report, stream.peer);
+        }
+    }
+
+    /// Appends the packets that are waiting on a socket to `packets`.
     pub fn receive_packets(&mut self, socket_index: usize, packets: &mut Vec<AgentPacket>) {
         self.reader
             .read_datagrams(&self.sockets[socket_index], |bytes, source, read_time| {
-                if let Ok(packet) = RtpPacket::parse(bytes)
-                    && !RTCP_PACKET_TYPES.contains(&bytes[1])
-                {
-                    let audio = Audio::try_from(packet.payload()).ok().filter(|audio| {
-                        packet.payload_type() == PCMU_PAYLOAD_TYPE && *audio != SILENCE
-                    });
-                    packets.push(AgentPacket {
-                        source,
-                        audio: audio.map(|audio| (read_time(), audio)),
-                        sequence_number: packet.sequence_number(),
-                    });
-                }
+                let audio = RtpPacket::parse(bytes)
+                    .ok()
+                    .filter(|packet| packet.payload_type() == PCMU_PAYLOAD_TYPE)
+                    .and_then(|packet| Audio::try_from(packet.payload()).ok());
+                packets.extend(PacketHeader::parse(bytes).map(|header| AgentPacket {
+                    source,
+                    time: read_time(),
+                    audio: audio.filter(|audio| *audio != SILENCE),
+                    header,
+                }));
             });
     }
 
@@ -244,11 +270,17 @@ impl MediaSockets {
             .streams
             .get_mut(key.0)
             .filter(|stream| stream.link.can_receive())?;
-        let step = stream.received_sequence_number.map_or(1, |previous| {
-            packet.sequence_number.wrapping_sub(previous) as i16
-        });
+        if let Some(reporter) = &mut stream.reporter {
+            reporter.push_packet(packet.time, packet.header);
+        }
+        let Some(sequence_number) = packet.header.get_sequence_number() else {
+            return Some(0);
+        };
+        let step = stream
+            .received_sequence_number
+            .map_or(1, |previous| sequence_number.wrapping_sub(previous) as i16);
         if step > 0 {
-            stream.received_sequence_number = Some(packet.sequence_number);
+            stream.received_sequence_number = Some(sequence_number);
         }
         Some(step.max(1) as u32 - 1)
     }

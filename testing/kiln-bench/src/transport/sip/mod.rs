@@ -20,6 +20,7 @@ use self::network::Network;
 use self::recording::Recordings;
 use super::balancer::Balancer;
 use super::carrier::{EventQueue, Poller};
+use super::rtcp::Reception;
 use super::{
     CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent,
     TransportEventKind,
@@ -369,8 +370,10 @@ impl SipTransport {
                         .events
                         .push(call, TransportEventKind::AgentPacketsLost(lost_count));
                 }
-                if let Some((time, audio)) = packet.audio {
-                    self.network.events.push_agent_frame(call, time, audio);
+                if let Some(audio) = packet.audio {
+                    self.network
+                        .events
+                        .push_agent_frame(call, packet.time, audio);
                 }
             }
         }
@@ -437,6 +440,10 @@ impl Transport for SipTransport {
 
     fn press_key(&mut self, call: CallKey, key: u8) {
         self.network.media.press_key(call, key);
+    }
+
+    fn send_report(&mut self, call: CallKey, reception: &Reception) {
+        self.network.media.send_report(call, reception);
     }
 
     fn disconnect(&mut self, key: CallKey, disconnection: Disconnection) {
