@@ -450,6 +450,7 @@ impl Call {
                 .and_then(|attempt| attempt.revision_cause.map(Into::into)),
             cancelled_transcript: missed_attempt.map(|attempt| attempt.input.transcript),
             played: Some(self.playout.played),
+            stop_clock_us: None,
         };
         // After the line has closed there is no audio to cancel, and no client clock to echo.
         if !self.phase.is_line_closed() {

@@ -198,6 +198,7 @@ impl Playout {
             turn: clip.step_id.map(|id| id.turn),
             step: clip.step_id.map(|id| id.step),
             first_word_index: clip.step_id.map(|_| clip.first_word_index),
+            queued_frame_count: None,
         })
     }
 
