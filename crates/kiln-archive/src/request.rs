@@ -11,8 +11,8 @@ use crate::{Archive, AudioPart, Error, Manifest, PackPart, Recording};
 /// An archive operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
-    /// [`Archive::append_to_sequence`].
-    AppendToSequence(Box<Append>),
+    /// [`Archive::append_after_entries`].
+    AppendToSequence(Box<Append>, Vec<Entry>),
     /// [`Archive::put_pack`].
     PutPack {
         /// The pack's content.
@@ -62,9 +62,9 @@ impl Archive {
                 }
                 Ok(Response::ManifestExists(exists))
             }
-            Request::AppendToSequence(append) => {
-                self.append_to_sequence(&append).map(Response::Sequence)
-            }
+            Request::AppendToSequence(append, known_entries) => self
+                .append_after_entries(&append, known_entries)
+                .map(Response::Sequence),
             Request::ReadFrames { parts, frames } => {
                 self.read_recording(&parts, frames).map(Response::Frames)
             }

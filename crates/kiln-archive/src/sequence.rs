@@ -2,6 +2,9 @@
 //!
 //! Nothing in a sequence refers to its last entry. So each entry is copied to a second collection
 //! before its append is confirmed, and readers use the copy of one that is missing or damaged.
+//!
+//! A writer that knows the whole sequence, as a call usually does, only probes its end. The others
+//! list both collections, which also finds entries that are missing from both.
 
 use std::collections::BTreeMap;
 
@@ -73,6 +76,43 @@ impl Archive {
             self.set_refusal_ages(&append.business_key, &mut sequence, index)?;
         }
         Ok(sequence.entries)
+    }
+
+    /// Like [`Self::append_to_sequence`], but without listings or reads if the sequence is still
+    /// `known_entries`. That is empty, or the result of an append since the last restore.
+    pub fn append_after_entries(
+        &self,
+        append: &Append,
+        mut known_entries: Vec<Entry>,
+    ) -> Result<Vec<Entry>, Error> {
+        let needs_ages = append.entry.kind() == EntryKind::Request
+            && (known_entries.iter()).any(|entry| entry.kind() == EntryKind::Refusal);
+        let build_path = |collection, offset| {
+            build_entry_path(
+                collection,
+                &append.business_key,
+                known_entries.len() + offset,
+            )
+        };
+        let (path, copy_path) = (build_path(SEQUENCES, 0), build_path(ENTRY_COPIES, 0));
+        let is_new = check_append(&known_entries, append) == Ok(Admission::Store);
+        // A copy shows that the original is lost, and a second entry that both objects of the first are.
+        let mut probed_paths = vec![copy_path.clone()];
+        probed_paths.extend((!is_new).then(|| path.clone()));
+        probed_paths.extend(known_entries.is_empty().then(|| build_path(SEQUENCES, 1)));
+        if needs_ages || self.has_any_object(&probed_paths)? {
+            return self.append_to_sequence(append);
+        }
+        if is_new {
+            let content = encode_envelope(&append.entry);
+            if !self.put_if_absent(&path, content.clone().into())? {
+                return self.append_to_sequence(append);
+            }
+            self.put_object(&copy_path, content.into())?;
+            known_entries.push(append.entry.clone());
+        }
+        (known_entries.iter_mut()).for_each(|entry| entry.age_ms = None);
+        Ok(known_entries)
     }
 
     /// Rewrites the entries that `redact` changes. It must keep all that [`check_append`] reads.

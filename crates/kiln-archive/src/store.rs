@@ -224,6 +224,18 @@ impl Archive {
             .max(0) as u64)
     }
 
+    /// Sends its requests concurrently, and checks the archive's identity as a listing does.
+    pub(crate) fn has_any_object(&self, paths: &[Path]) -> Result<bool, Error> {
+        let requests = paths.iter().map(|path| async {
+            match self.store.head(path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(false),
+                result => result.map(|_| true),
+            }
+        });
+        let results = self.run_operation(futures::future::try_join_all(requests))?;
+        Ok(results.contains(&true))
+    }
+
     /// Omits hidden files, which only other programs create, such as file managers, `rsync` and NFS.
     pub(crate) fn list_children(&self, prefix: &Path) -> Result<ListResult, Error> {
         let is_visible = |path: &Path| path.filename().is_some_and(|name| !name.starts_with('.'));

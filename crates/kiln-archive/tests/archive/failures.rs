@@ -166,6 +166,48 @@ fn lost_refusal_or_release_still_forbids_a_release() {
 }
 
 #[test]
+fn append_after_known_entries_equals_an_append_with_listings_after_any_loss() {
+    use kiln_protocol::sequence::EntryKind::{Refusal, Release, Request};
+    let build_append = |kind, index| {
+        let mut append = Append::default();
+        append.entry.call_id = kiln_protocol::CallId::new(1, 0, index);
+        append.entry.set_kind(kind);
+        append
+    };
+    let single_losses =
+        ["sequences", "copies"].map(|name| [0, 1, 2].map(|index| vec![(name, index)]));
+    let other_losses = [vec![], vec![("sequences", 0), ("copies", 0)]];
+    for lost_objects in single_losses.into_iter().flatten().chain(other_losses) {
+        for (known_count, kind) in (0..4).flat_map(|count| [(count, Release), (count, Refusal)]) {
+            if lost_objects.len() == 2 && known_count > 0 {
+                continue;
+            }
+            let [actual, expected] = [true, false].map(|uses_known_entries| {
+                let (_root, settings) = create_directory_settings();
+                let archive = Archive::create(&settings).unwrap();
+                let mut entries = Vec::new();
+                for (kind, index) in [(Request, 1), (Request, 2), (Refusal, 2)] {
+                    let append = build_append(kind, index);
+                    entries = archive.append_after_entries(&append, entries).unwrap();
+                }
+                let find_child = |path| fs::read_dir(path).unwrap().next().unwrap().unwrap().path();
+                for (collection, index) in &lost_objects {
+                    let directory = find_child(find_child(settings.directory.join(collection)));
+                    fs::remove_file(directory.join(index.to_string())).unwrap();
+                }
+                entries.truncate(known_count);
+                let append = build_append(kind, 1);
+                match uses_known_entries {
+                    true => archive.append_after_entries(&append, entries).ok(),
+                    false => archive.append_to_sequence(&append).ok(),
+                }
+            });
+            assert_eq!(actual, expected, "{lost_objects:?} {known_count} {kind:?}");
+        }
+    }
+}
+
+#[test]
 fn refusal_forbids_the_release_of_a_request_that_a_restore_has_lost() {
     use kiln_protocol::sequence::EntryKind;
     for (known_length, is_refused) in [(1, true), (2, true), (3, true), (1, false)] {

@@ -64,7 +64,8 @@ impl Replica {
         } else if request.query_id.is_some() {
             return self.answer_refusal_query(connection, request);
         }
-        let request = Box::new(request);
+        let mut request = Box::new(request);
+        let known_entries = std::mem::take(&mut request.known_entries);
         let (append, job) = match self.unstored_refusals.find_preceding(&request.append) {
             Some(refusal) => (
                 refusal.clone(),
@@ -75,7 +76,10 @@ impl Replica {
                 ArchiveJob::Sequence(connection, request),
             ),
         };
-        (self.archiver).try_submit_lookup(Request::AppendToSequence(Box::new(append)), job);
+        (self.archiver).try_submit_lookup(
+            Request::AppendToSequence(Box::new(append), known_entries),
+            job,
+        );
     }
 
     fn answer_refusal_query(&mut self, connection: ConnectionId, request: SequenceRequest) {

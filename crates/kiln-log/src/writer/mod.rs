@@ -25,7 +25,7 @@ use slab::Slab;
 use self::group::{Group, Link, Outbox};
 use self::read::PendingRead;
 use self::replication::Stall;
-use self::sequence::{RefusalQuery, Sequences};
+use self::sequence::{RefusalQuery, SentAppend, Sequences};
 use self::tail::Tail;
 use self::takeover::Takeover;
 use crate::incarnation::{Origin, hash_token};
@@ -69,6 +69,7 @@ struct Call {
     takeover: Option<Box<Takeover>>,
     read: Option<Box<PendingRead>>,
     refusal_query: Option<Box<RefusalQuery>>,
+    sent_append: Option<Box<SentAppend>>,
     adopted_frame_count: u32,
     /// The last frames of the adopted log, until they are read or the call appends.
     adopted_frames: Bytes,
@@ -191,6 +192,9 @@ impl Writer {
             if let Some(takeover) = &mut call.takeover {
                 takeover.discard_reply(slot);
             }
+            if let Some(sent) = &mut call.sent_append {
+                sent.handle_replica_loss(slot);
+            }
         }
     }
 
@@ -228,7 +232,7 @@ impl Writer {
                     self.recount_votes(group_index, now);
                 }
             }
-            Body::SequenceReply(reply) => self.handle_sequence_reply(group_index, slot, reply),
+            Body::SequenceReply(reply) => self.handle_sequence_reply(group_index, slot, reply, now),
             Body::Orphans(orphans) => self.orphans.extend(orphans.call_ids),
             _ => return Err(ProtocolError::Unexpected),
         }
@@ -571,6 +575,7 @@ impl Writer {
             takeover: None,
             read: None,
             refusal_query: None,
+            sent_append: None,
             adopted_frame_count: 0,
             adopted_frames: Bytes::new(),
             stall: Stall::default(),

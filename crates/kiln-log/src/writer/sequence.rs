@@ -6,17 +6,47 @@ use std::time::Duration;
 use kiln_protocol::Timestamp;
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
 
+use super::group::Link;
 use super::{CallHandle, CallKey, HEARTBEAT_INTERVAL, Writer, find_call};
 use crate::wire::{Body, SequenceReply, SequenceRequest};
 use crate::{MAX_REFUSAL_WAIT, REPLICA_COUNT};
 
+/// The expected duration of an append before the first reply.
+const INITIAL_LATENCY: Duration = Duration::from_millis(500);
+/// An append is repeated after twice the expected duration, and at the latest after this long.
+const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica that has left more heartbeats unanswered gets an append only if all have.
+const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
+
 #[derive(Default)]
 pub(super) struct Sequences {
+    /// The moving average of the time from an append to its reply.
+    latency: Option<Duration>,
     replies: VecDeque<SequenceReply>,
     query_count: u64,
     /// By group index, how long only other groups have had a quorum.
     outage_durations: Vec<Duration>,
     measured_at: Timestamp,
+}
+
+/// A call's latest append.
+#[derive(Default)]
+pub(super) struct SentAppend {
+    append: Append,
+    /// The replica that got the latest attempt.
+    slot: usize,
+    /// By slot, the time of each attempt since the last reply.
+    sent_at: [Option<Timestamp>; REPLICA_COUNT],
+    /// The last reply for the business key of `append`.
+    known_entries: Vec<Entry>,
+}
+
+impl SentAppend {
+    /// Called when a replica may have restarted, as it does for a restore of the archive.
+    pub fn handle_replica_loss(&mut self, slot: usize) {
+        self.known_entries.clear();
+        self.sent_at[slot] = None;
+    }
 }
 
 /// A search of every group for the unstored refusals that must precede `append`.
@@ -35,8 +65,8 @@ impl Writer {
         self.intern_group(log_group);
     }
 
-    /// Sends `append` to one replica of the call's group; consecutive values of `attempt` choose
-    /// different zones. A failed attempt gets no reply.
+    /// Sends `append` to one replica of the call's group, unless an attempt is in flight and no
+    /// slower than usual. The next attempt goes to another zone. A failed one gets no reply.
     ///
     /// A delayed refusal is also announced to every group, because any replica may store another call's release.
     pub fn append_to_sequence(&mut self, handle: CallHandle, append: Append, attempt: u32) {
@@ -93,14 +123,36 @@ impl Writer {
         attempt: u32,
         refusals: Vec<Entry>,
     ) {
-        let call = &self.calls[handle.index()];
-        let mut links = self.groups[usize::from(call.group_index)]
-            .links
-            .iter()
-            .flatten();
-        let index = (handle.index() + attempt as usize).checked_rem(links.clone().count());
-        let Some(link) = index.and_then(|index| links.nth(index)) else {
+        let call = &mut self.calls[handle.index()];
+        let links = &self.groups[usize::from(call.group_index)].links;
+        let sent = call.sent_append.get_or_insert_default();
+        if sent.append.business_key != append.business_key {
+            sent.known_entries.clear();
+        }
+        let mut first_slot = sent.slot + 1;
+        if sent.append != append {
+            (sent.append, sent.sent_at) = (append.clone(), Default::default());
+            first_slot = handle.index() + attempt as usize;
+        }
+        let latency = self.sequences.latency.unwrap_or(INITIAL_LATENCY);
+        let is_in_flight = (sent.sent_at[sent.slot])
+            .is_some_and(|time| self.now < time + (2 * latency).min(MAX_APPEND_TIMEOUT));
+        let is_answering = |link: &Link| link.unanswered_count <= MAX_UNANSWERED_HEARTBEATS;
+        if is_in_flight
+            && refusals.is_empty()
+            && links[sent.slot].as_ref().is_some_and(is_answering)
+        {
             return;
+        }
+        let slots = (first_slot..first_slot + REPLICA_COUNT).map(|index| index % REPLICA_COUNT);
+        let connected = slots.filter_map(|slot| Some((slot, links[slot].as_ref()?)));
+        let Some((slot, link)) = connected.min_by_key(|(_, link)| !is_answering(link)) else {
+            return;
+        };
+        (sent.slot, sent.sent_at[slot]) = (slot, Some(self.now));
+        let request = SequenceRequest {
+            known_entries: sent.known_entries.clone(),
+            ..build_request(call.key, append.clone())
         };
         for entry in refusals {
             let refusal = Append {
@@ -112,7 +164,7 @@ impl Writer {
                 .send_control(link, Body::SequenceRequest(build_notice(call.key, refusal)));
         }
         self.outbox
-            .send_control(link, Body::SequenceRequest(build_request(call.key, append)));
+            .send_control(link, Body::SequenceRequest(request));
     }
 
     pub(super) fn handle_sequence_reply(
@@ -120,11 +172,23 @@ impl Writer {
         group_index: usize,
         slot: usize,
         reply: SequenceReply,
+        now: Timestamp,
     ) {
         let key = CallKey::from_request_id(reply.request.request_id);
         let Some(call) = find_call(&mut self.calls, key) else {
             return;
         };
+        if let Some(sent) = call.sent_append.as_mut()
+            && reply.request.query_id.is_none()
+            && group_index == usize::from(call.group_index)
+            && sent.append == reply.request.append
+            && let Some(sent_at) = sent.sent_at[slot]
+        {
+            let sample = (now - sent_at).min(MAX_APPEND_TIMEOUT);
+            let latency = self.sequences.latency.get_or_insert(sample);
+            *latency = (*latency * 3 + sample) / 4;
+            (sent.sent_at, sent.known_entries) = (Default::default(), reply.entries.clone());
+        }
         // An older replica appends the query's request, after the refusals that it knows.
         let is_answer = |query: &RefusalQuery| match reply.request.query_id {
             Some(id) => id == query.id,

@@ -94,6 +94,7 @@ pub struct Cluster {
     next_pack_at: Timestamp,
     /// The archive answers no request of this slot.
     pub hung_archive_slot: Option<usize>,
+    pub is_archive_paused: bool,
     pub max_delay_ms: u64,
     /// Writers declare a replay start at each multiple of this frame count.
     pub replay_start_interval: u32,
@@ -127,6 +128,7 @@ impl Cluster {
             pack_interval: Duration::ZERO,
             next_pack_at: Timestamp::ZERO,
             hung_archive_slot: None,
+            is_archive_paused: false,
             max_delay_ms: 0,
             replay_start_interval: 1,
             captured_messages: None,
@@ -449,7 +451,9 @@ impl Cluster {
 
     fn run_step(&mut self) {
         self.now += Duration::from_millis(STEP_MS);
-        self.run_archive();
+        if !self.is_archive_paused {
+            self.run_archive();
+        }
         for node in 0..NODE_COUNT {
             if !self.is_paused[node] {
                 self.run_replica(node);
