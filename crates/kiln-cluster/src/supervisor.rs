@@ -24,6 +24,8 @@ const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
 /// How a node's process differs from the default.
 #[derive(Clone, Debug, Default)]
 pub struct LaunchOptions {
+    /// A command that executes the program in its own process, such as `unshare --time`.
+    pub wrapper: Vec<String>,
     /// Added to its command line.
     pub extra_arguments: Vec<String>,
     /// The cores that it may use; the supervisor's by default.
@@ -262,6 +264,11 @@ impl Supervisor {
             .collect()
     }
 
+    /// Returns the process id of the node `name`, if it is running.
+    pub fn get_pid(&self, name: &str) -> Option<u32> {
+        Some(self.lock_state().processes.get(name)?.child.as_ref()?.id())
+    }
+
     fn list_nodes(&self) -> Vec<NodeSpec> {
         let state = self.lock_state();
         let processes = state.processes.values();
@@ -331,7 +338,9 @@ impl Process {
         };
         // NOWAIT keeps the process in /proc until its CPU time has been read.
         let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        if rustix::process::waitid(WaitId::Pid(Pid::from_child(child)), options)?.is_none() {
+        let status = rustix::process::waitid(WaitId::Pid(Pid::from_child(child)), options)?;
+        // The stops of a child that this process traces are reported too.
+        if status.is_none_or(|status| status.trapped()) {
             return Ok(());
         }
         self.past_cpu_seconds += read_cpu_seconds(child.id());
@@ -376,8 +385,11 @@ impl Process {
             .append(true)
             .create(true)
             .open(self.get_output_path(config))?;
-        let mut command = Command::new(program);
+        let wrapper = self.launch_options.wrapper.iter().map(Path::new);
+        let command_line: Vec<&Path> = wrapper.chain([program]).collect();
+        let mut command = Command::new(command_line[0]);
         command
+            .args(&command_line[1..])
             .args([
                 self.node.kind.command(),
                 "--name",
@@ -413,7 +425,7 @@ impl Process {
         if self.launch_options.cores.is_some() {
             sched_setaffinity(None, &own_cores)?;
         }
-        let child = child.with_context(|| format!("cannot run {}", program.display()))?;
+        let child = child.with_context(|| format!("cannot run {}", command_line[0].display()))?;
         Ok(std::fs::write(
             get_pid_path(config, &self.node.name),
             child.id().to_string(),

@@ -8,7 +8,8 @@ use kiln_models::LogNormal;
 use kiln_toml::parse_toml;
 use serde::Deserialize;
 
-use crate::fault::Fault;
+use crate::fault::{Fault, RandomPause};
+use crate::interruptions::Interruptions;
 
 /// Pairs each workload name with the text of its file.
 macro_rules! include_workloads {
@@ -57,6 +58,34 @@ pub struct Workload {
     /// Faults to apply during the run.
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    /// Short pauses throughout the run. They are not faults.
+    #[serde(default, rename = "random_pause")]
+    pub random_pauses: Vec<RandomPause>,
+    /// The network between the carrier and the gateways.
+    pub carrier_network: Option<CarrierNetwork>,
+    /// The nodes' clocks.
+    pub clocks: Option<Clocks>,
+}
+
+/// The `[carrier_network]` table. Unlike a trunk's line, it lies inside the platform's edge.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CarrierNetwork {
+    /// Fixed one-way delay.
+    #[serde(default)]
+    pub delay_ms: f64,
+    /// Periods in which packets to the gateways are held.
+    pub uplink_spikes: Option<Interruptions>,
+    /// Periods in which packets from the gateways are held.
+    pub downlink_spikes: Option<Interruptions>,
+}
+
+/// The `[clocks]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Clocks {
+    /// Each node's monotonic clock is ahead of the generator's by up to this many whole seconds.
+    pub max_offset_s: u32,
 }
 
 /// One `[[phase]]` table. Exactly one of the two load keys is set.
@@ -280,6 +309,12 @@ impl Workload {
             self.validate_fault(fault)
                 .with_context(|| format!("fault {}", index + 1))?;
         }
+        for (index, pause) in self.random_pauses.iter().enumerate() {
+            (pause.validate()).with_context(|| format!("random_pause {}", index + 1))?;
+        }
+        if let Some(network) = &self.carrier_network {
+            network.validate().context("carrier_network")?;
+        }
         Ok(())
     }
 
@@ -331,6 +366,19 @@ impl Traffic {
         );
         check_probability("hot_policy_probability", self.hot_policy_probability)?;
         check_probability("redial_probability", self.redial_probability)
+    }
+}
+
+impl CarrierNetwork {
+    fn validate(&self) -> Result<()> {
+        check_range("delay_ms", self.delay_ms, 0.0, 2000.0)?;
+        for (key, spikes) in [
+            ("uplink_spikes", self.uplink_spikes),
+            ("downlink_spikes", self.downlink_spikes),
+        ] {
+            spikes.map_or(Ok(()), |spikes| spikes.validate().context(key))?;
+        }
+        Ok(())
     }
 }
 

@@ -11,6 +11,9 @@ use super::cores::{CoreAssignment, CorePlan};
 use super::disk::MemoryDisk;
 use super::proxy::Proxy;
 use super::table::{Fault, FaultAction};
+use crate::Workload;
+use crate::random::derive_seed;
+use crate::transport::CarrierPath;
 
 pub(crate) struct TestCluster {
     pub local: LocalCluster,
@@ -25,9 +28,10 @@ impl TestCluster {
     /// Starts the nodes, and confines the calling thread and its future threads to the generator's cores.
     pub fn start(
         options: &LocalOptions,
-        faults: &[Fault],
+        workload: &Workload,
         assignments: &[CoreAssignment],
     ) -> Result<Self> {
+        let faults = &workload.faults;
         let reserved_count = faults.iter().filter_map(|fault| fault.core_count).max();
         let cores = CorePlan::new(
             &rustix::thread::sched_getaffinity(None)?,
@@ -35,7 +39,7 @@ impl TestCluster {
             reserved_count.map_or(0, |count| count.get().into()),
         )?;
         rustix::thread::sched_setaffinity(None, &cores.get_generator_cores())?;
-        let proxy = Proxy::start()?;
+        let proxy = Proxy::start(CarrierPath::default())?;
         let has_action = |action| faults.iter().any(|fault| fault.action == action);
         let mut disks = BTreeMap::new();
         let local = LocalCluster::start_with(options, |config| {
@@ -85,6 +89,7 @@ impl TestCluster {
                 launch_options.insert(
                     name.clone(),
                     LaunchOptions {
+                        wrapper: build_clock_wrapper(workload, name),
                         extra_arguments,
                         cores,
                     },
@@ -99,6 +104,16 @@ impl TestCluster {
             disks,
         })
     }
+}
+
+/// Returns the command that runs the node `name` in a time namespace with its own monotonic clock.
+fn build_clock_wrapper(workload: &Workload, name: &str) -> Vec<String> {
+    let Some(clocks) = &workload.clocks else {
+        return Vec::new();
+    };
+    let offset_s = derive_seed(workload.seed, name, 0) % (u64::from(clocks.max_offset_s) + 1);
+    let offset_option = format!("--monotonic={offset_s}");
+    vec!["unshare".to_owned(), "--time".to_owned(), offset_option]
 }
 
 /// Returns the file whose number of milliseconds the replica `name` adds to each disk sync.

@@ -9,12 +9,15 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use kiln_net::read_clock;
 use kiln_protocol::Message;
 use kiln_protocol::node::Hello;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
+
+use crate::transport::{CarrierPath, PathDelay};
 
 /// The carrier's name in rules, which no node has. Its traffic bypasses the proxy.
 pub(crate) const CARRIER_NAME: &str = "carrier";
@@ -73,10 +76,12 @@ fn evaluate_rules(rules: &[Rule], source: &str, destination: &str) -> LinkState 
 pub(crate) struct Proxy {
     runtime: tokio::runtime::Runtime,
     rules: watch::Sender<Vec<Rule>>,
+    path: CarrierPath,
 }
 
 impl Proxy {
-    pub(crate) fn start() -> io::Result<Self> {
+    /// Every connection is delayed by `path`, whose uplink leads to the destination.
+    pub(crate) fn start(path: CarrierPath) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(4)
             .thread_name("fault-proxy")
@@ -85,6 +90,7 @@ impl Proxy {
         Ok(Self {
             runtime,
             rules: watch::Sender::default(),
+            path,
         })
     }
 
@@ -107,6 +113,7 @@ impl Proxy {
             destination.to_owned(),
             self.rules.subscribe(),
         );
+        let path = self.path.clone();
         tokio::spawn(async move {
             loop {
                 match listener.accept().await {
@@ -116,6 +123,7 @@ impl Proxy {
                         destination.clone(),
                         address,
                         rules.clone(),
+                        path.clone(),
                     ))),
                     Err(error) => {
                         eprintln!("The fault proxy cannot accept a connection: {error}");
@@ -151,6 +159,7 @@ async fn forward_connection(
     destination: String,
     address: SocketAddr,
     mut rules: watch::Receiver<Vec<Rule>>,
+    path: CarrierPath,
 ) -> io::Result<()> {
     let (source, mut prefix) = match source {
         Some(source) => (source, Vec::new()),
@@ -185,9 +194,17 @@ async fn forward_connection(
             server_writer,
             &source,
             &destination,
-            rules.clone()
+            rules.clone(),
+            &path.uplink
         ),
-        forward_stream(server_reader, client_writer, &destination, &source, rules),
+        forward_stream(
+            server_reader,
+            client_writer,
+            &destination,
+            &source,
+            rules,
+            &path.downlink
+        ),
     );
     results.0.and(results.1)
 }
@@ -198,6 +215,7 @@ async fn forward_stream(
     source: &str,
     destination: &str,
     mut rules: watch::Receiver<Vec<Rule>>,
+    path_delay: &PathDelay,
 ) -> io::Result<()> {
     let (sender, mut receiver) = mpsc::channel::<(Option<Instant>, Bytes)>(4096);
     let reader_rules = rules.clone();
@@ -209,7 +227,9 @@ async fn forward_stream(
             }
             // An empty chunk marks the end of the stream.
             let length = reader.read_buf(&mut buffer).await.unwrap_or(0);
-            let delay = evaluate_rules(&reader_rules.borrow(), source, destination).delay;
+            let now = read_clock();
+            let delay = evaluate_rules(&reader_rules.borrow(), source, destination).delay
+                + (path_delay.get_arrival_time(now) - now);
             let due = (!delay.is_zero()).then(|| Instant::now() + delay);
             if sender.send((due, buffer.split().freeze())).await.is_err() || length == 0 {
                 return Ok(());
@@ -243,7 +263,7 @@ mod tests {
 
     #[test]
     fn outbound_partition_holds_one_direction_until_it_heals() {
-        let proxy = Proxy::start().unwrap();
+        let proxy = Proxy::start(Default::default()).unwrap();
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = proxy
             .add_route(Some("client"), "server", listener.local_addr().unwrap())

@@ -59,6 +59,7 @@ impl Report {
                 .for_each(|(key, value)| report[key] = value);
         }
         report["faults"] = json!({"scheduled": self.totals.faults_scheduled, "applied": self.totals.faults_applied, "declared": self.totals.faults_declared});
+        report["random_pause_ms"] = describe_latency(&self.totals.random_pauses);
         let pause_count = all_turns.sentence_pauses + all_turns.mid_sentence_pauses;
         report["speech"] = json!({
             "between_sentence_pause_share": divide_counts(all_turns.sentence_pauses, pause_count),

@@ -86,6 +86,8 @@ define_mergeable! {
         pub faults_scheduled: u64,
         pub faults_applied: u64,
         pub faults_declared: u64,
+        /// The length of each thread's random pauses.
+        pub random_pauses: LatencyHistogram,
         pub examples: Examples,
     }
 

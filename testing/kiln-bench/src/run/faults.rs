@@ -9,8 +9,9 @@ use kiln_cluster::NodeSpec;
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 
-use crate::fault::{CARRIER_NAME, Fault, FaultAction, TestCluster, run_fault};
+use crate::fault::{CARRIER_NAME, Fault, FaultAction, TestCluster, run_fault, run_random_pauses};
 use crate::transport::GatewayAddress;
+use crate::{LatencyHistogram, Workload};
 
 pub(super) struct FaultInjector<'a> {
     pub cluster: &'a TestCluster,
@@ -28,8 +29,6 @@ impl FaultInjector<'_> {
             duration_s: fault.duration_s * duration_scale,
             ..fault.clone()
         };
-        let now = read_clock();
-        let run_start = Instant::now() + (self.run_start - now) - (now - self.run_start);
         let gateway_fault_kind = match fault.action {
             FaultAction::Kill | FaultAction::WipeDisk | FaultAction::RollbackDisk => {
                 Some(GatewayFaultKind::Kill)
@@ -56,13 +55,28 @@ impl FaultInjector<'_> {
                 &targets.iter().collect::<Vec<_>>(),
             );
         };
-        let result = run_fault(self.cluster, &fault, run_start, handle_start);
+        let result = run_fault(self.cluster, &fault, self.get_start_instant(), handle_start);
         result.with_context(|| {
             format!(
                 "cannot apply the {:?} of {:?} at {} s",
                 fault.action, fault.role, fault.at_s
             )
         })
+    }
+
+    /// Applies the random pauses of `workload` until `is_finished` returns true, and returns their lengths.
+    pub fn run_random_pauses(
+        &self,
+        workload: &Workload,
+        is_finished: impl Fn() -> bool,
+    ) -> Result<LatencyHistogram> {
+        let (tables, start) = (&workload.random_pauses, self.get_start_instant());
+        run_random_pauses(self.cluster, tables, workload.seed, start, is_finished)
+    }
+
+    fn get_start_instant(&self) -> Instant {
+        let now = read_clock();
+        Instant::now() + (self.run_start - now) - (now - self.run_start)
     }
 
     /// Drains and restarts every node in turn. It is not a fault, so the check excuses nothing.

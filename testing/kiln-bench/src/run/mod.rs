@@ -30,17 +30,20 @@ use self::load::{LoadContext, LoadResult, generate_load};
 use self::monitor::Monitor;
 pub use self::options::{FaultWindow, RunOptions};
 use self::sampler::Sampler;
-use crate::fault::{FaultRole, TestCluster};
+use crate::fault::{CARRIER_NAME, FaultRole, Proxy, TestCluster};
 use crate::generator::GeneratorSettings;
 use crate::metrics::Merge;
+use crate::random::derive_seed;
 use crate::report::{Measurements, RunDescription};
 use crate::schedule::Schedule;
 use crate::target::{TransportKind, check_running, find_endpoints, list_gateways, open_log_reader};
-use crate::transport::{Endpoints, GatewayAddress, TwilioApi};
+use crate::transport::{CarrierPath, Endpoints, GatewayAddress, TwilioApi};
 use crate::workload::Workload;
 
 /// Time for the generator threads to build their callers before the first one dials.
 const START_DELAY: Duration = Duration::from_millis(300);
+/// Covers the wait for `--start-at`, and the calls that outlast the last phase.
+const CARRIER_PATH_MARGIN: Duration = Duration::from_secs(3600);
 
 /// Plays a workload and checks its history. Progress goes to standard error.
 ///
@@ -82,7 +85,7 @@ pub fn run_benchmark(
         overrides,
         ..LocalOptions::default()
     };
-    let test_cluster = TestCluster::start(&local_options, &workload.faults, &options.cores)?;
+    let test_cluster = TestCluster::start(&local_options, &workload, &options.cores)?;
     let local_cluster = &test_cluster.local;
     let result = Run::new(
         options,
@@ -113,6 +116,9 @@ struct Run<'a> {
     local_cluster: Option<&'a TestCluster>,
     schedule: Schedule,
     endpoints: Endpoints,
+    carrier_path: CarrierPath,
+    /// Applies `carrier_path` to Twilio's media streams.
+    _stream_proxy: Option<Proxy>,
     /// Includes the gateways that this shard does not dial, because any of them can adopt a call.
     all_gateways: Vec<GatewayAddress>,
     profile: kiln_models::Profile,
@@ -137,13 +143,27 @@ impl<'a> Run<'a> {
             endpoints => endpoints,
         };
         options.check_gateway_names(cluster)?;
+        let schedule = options.build_schedule(workload);
+        let carrier_path = workload.carrier_network.as_ref().map(|network| {
+            let period = read_clock()..read_clock() + schedule.get_end() + CARRIER_PATH_MARGIN;
+            let seed = derive_seed(workload.seed, "path", options.get_shard().index.into());
+            CarrierPath::draw(network, period, seed)
+        });
+        let stream_proxy = match (&endpoints, &carrier_path) {
+            (Endpoints::Twilio(gateways, _), Some(path)) => {
+                Some(start_stream_proxy(gateways, path)?)
+            }
+            _ => None,
+        };
         Ok(Self {
             options,
             workload,
             cluster,
             local_cluster,
-            schedule: options.build_schedule(workload),
+            schedule,
             endpoints,
+            carrier_path: carrier_path.unwrap_or_default(),
+            _stream_proxy: stream_proxy,
             all_gateways: list_gateways(cluster, options.transport)?,
             profile: kiln_models::Profile::load(cluster.config.get_profile_path().as_deref())?,
         })
@@ -271,10 +291,13 @@ impl<'a> Run<'a> {
                 .get_shard()
                 .split(index, monitor.progress.len() as u32);
             scope.spawn(move || {
-                let result = self.endpoints.connect().and_then(|mut transport| {
-                    drop(connecting);
-                    generate_load(context, shard, transport.as_mut(), progress)
-                });
+                let result =
+                    self.endpoints
+                        .connect_over(&self.carrier_path)
+                        .and_then(|mut transport| {
+                            drop(connecting);
+                            generate_load(context, shard, transport.as_mut(), progress)
+                        });
                 context
                     .is_aborted
                     .fetch_or(result.is_err(), Ordering::Relaxed);
@@ -348,6 +371,11 @@ impl<'a> Run<'a> {
         std::thread::scope(|scope| {
             scope.spawn(|| monitor.show_progress(start, checker));
             let sampling = scope.spawn(|| monitor.sample_run(start, &mut sampler));
+            let pausing = injector.as_ref().map(|injector| {
+                let end = start + self.schedule.get_end();
+                let is_finished = move || read_clock() >= end || monitor.is_aborted();
+                scope.spawn(move || injector.run_random_pauses(self.workload, is_finished))
+            });
             let fault_errors = injector
                 .as_ref()
                 .map(|injector| self.inject_faults(injector, monitor, &mut measurements.problems))
@@ -360,6 +388,10 @@ impl<'a> Run<'a> {
                     (self.workload.faults.len() - fault_errors.len()) as u64;
             }
             measurements.problems.extend(fault_errors);
+            match pausing.map(join_thread).transpose() {
+                Ok(lengths) => measurements.totals.random_pauses = lengths.unwrap_or_default(),
+                Err(error) => measurements.problems.push(format!("{error:#}")),
+            }
             join_thread(sampling)
         })?;
         if self.options.transport == TransportKind::Sip && self.local_cluster.is_none() {
@@ -411,6 +443,15 @@ impl<'a> Run<'a> {
                 .collect()
         })
     }
+}
+
+fn start_stream_proxy(gateways: &[GatewayAddress], path: &CarrierPath) -> Result<Proxy> {
+    let proxy = Proxy::start(path.clone())?;
+    for gateway in gateways {
+        let address = proxy.add_route(Some(CARRIER_NAME), &gateway.name, gateway.address)?;
+        gateway.link.stream_proxy.get_or_init(|| address);
+    }
+    Ok(proxy)
 }
 
 fn join_thread<T>(thread: ScopedJoinHandle<'_, Result<T>>) -> Result<T> {

@@ -90,9 +90,13 @@ impl<'a> Monitor<'a> {
         Ok(())
     }
 
+    pub fn is_aborted(&self) -> bool {
+        self.is_aborted.load(Ordering::Relaxed)
+    }
+
     /// Sleeps until `deadline`. Returns false if the run is aborted first.
     pub fn wait_until(&self, deadline: Timestamp) -> bool {
-        while !self.is_aborted.load(Ordering::Relaxed) {
+        while !self.is_aborted() {
             match deadline - read_clock() {
                 Duration::ZERO => return true,
                 remaining => std::thread::sleep(remaining.min(ABORT_CHECK_INTERVAL)),

@@ -124,6 +124,21 @@ impl RunOptions {
                 "{location}: role \"gateway\" needs --transport twilio or sip"
             );
         }
+        let path = self.workload.display();
+        ensure!(
+            self.cluster.is_none()
+                || (workload.random_pauses.is_empty() && workload.clocks.is_none()),
+            "{path}: random_pause and clocks need a local cluster"
+        );
+        ensure!(
+            self.transport != TransportKind::Ingest || workload.carrier_network.is_none(),
+            "{path}: carrier_network needs --transport twilio or sip"
+        );
+        ensure!(
+            self.transport != TransportKind::Ingest
+                || (workload.random_pauses.iter()).all(|pause| pause.role != FaultRole::Gateway),
+            "{path}: random_pause: role \"gateway\" needs --transport twilio or sip"
+        );
         Ok(workload)
     }
 

@@ -1,8 +1,8 @@
 //! Chooses a gateway for each attempt, as a carrier's load balancer would.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kiln_protocol::{Timestamp, ZONE_COUNT};
@@ -30,6 +30,8 @@ pub struct GatewayAddress {
 pub struct CarrierLink {
     is_sending_blocked: AtomicBool,
     is_receiving_blocked: AtomicBool,
+    /// A TCP proxy that delays the media streams of the gateway.
+    pub(crate) stream_proxy: OnceLock<SocketAddr>,
 }
 
 impl CarrierLink {
@@ -127,6 +129,12 @@ impl Balancer {
 
     pub fn get_address(&self, index: usize) -> SocketAddr {
         self.gateways[index].listener.address
+    }
+
+    /// Returns the address to which a media stream for the gateway at `index` connects.
+    pub fn get_stream_address(&self, index: usize) -> SocketAddr {
+        let proxy = self.get_link(index).stream_proxy.get();
+        proxy.copied().unwrap_or(self.get_address(index))
     }
 
     pub fn get_zone(&self, index: usize) -> u32 {

@@ -44,13 +44,18 @@ impl Poller {
         self.poll.registry()
     }
 
+    /// Sleeps until the next tick, and returns the time.
+    pub fn wait_for_tick(&mut self) -> Timestamp {
+        std::thread::sleep(self.next_poll_at - read_clock());
+        let now = read_clock();
+        self.next_poll_at = Timestamp::from_micros((now.as_micros() + 1).next_multiple_of(TICK_US));
+        now
+    }
+
     /// Sleeps until the next tick. Returns each ready socket and whether its input has ended.
     /// If the thread waited in `epoll`, each of the gateway's writes would have to wake it.
     pub fn poll_sockets(&mut self) -> io::Result<Vec<(Token, bool)>> {
-        std::thread::sleep(self.next_poll_at - read_clock());
-        let polled_at = read_clock();
-        let next_tick_us = (polled_at.as_micros() + 1).next_multiple_of(TICK_US);
-        self.next_poll_at = Timestamp::from_micros(next_tick_us);
+        let polled_at = self.wait_for_tick();
         self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
         let events = self.events.iter();
         let sockets: Vec<_> = events

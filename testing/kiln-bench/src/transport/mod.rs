@@ -2,7 +2,9 @@
 
 mod balancer;
 mod carrier;
+mod delayed_socket;
 pub mod ingest;
+mod path;
 pub mod rtcp;
 mod sip;
 mod timestamping;
@@ -16,6 +18,7 @@ use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
 
 pub(crate) use self::balancer::select_gateways;
 pub use self::balancer::{CarrierLink, GatewayAddress};
+pub use self::path::{CarrierPath, PathDelay};
 pub use self::twilio::{TwilioAccount, TwilioApi};
 
 /// The addresses and credentials of one transport.
@@ -43,13 +46,22 @@ impl Endpoints {
 
     /// Opens a transport for one thread.
     pub fn connect(&self) -> anyhow::Result<Box<dyn NetworkTransport>> {
+        self.connect_over(&CarrierPath::default())
+    }
+
+    /// Like [`Self::connect`], and SIP's datagrams are delayed by `path`. Twilio's streams are
+    /// delayed by each gateway's `stream_proxy` instead.
+    pub(crate) fn connect_over(
+        &self,
+        path: &CarrierPath,
+    ) -> anyhow::Result<Box<dyn NetworkTransport>> {
         Ok(match self {
             Self::Ingest(cluster) => Box::new(ingest::IngestTransport::connect(cluster.clone())?),
             Self::Twilio(gateways, account) => {
                 Box::new(twilio::TwilioTransport::new(gateways, account)?)
             }
-            Self::Sip(gateways) => Box::new(sip::SipTransport::new(gateways, false)?),
-            Self::RedundantSip(gateways) => Box::new(sip::SipTransport::new(gateways, true)?),
+            Self::Sip(gateways) => Box::new(sip::SipTransport::new(gateways, false, path)?),
+            Self::RedundantSip(gateways) => Box::new(sip::SipTransport::new(gateways, true, path)?),
         })
     }
 }

@@ -13,7 +13,6 @@ use nix::sys::socket::{
 };
 
 const BATCH_SIZE: usize = 16;
-const MAX_DATAGRAM_BYTES: usize = 512;
 
 pub(super) struct Received {
     pub byte_count: usize,
@@ -50,17 +49,17 @@ pub(super) fn receive_with_timestamp(
 /// Reads several datagrams with one system call.
 pub(super) struct DatagramReader {
     headers: MultiHeaders<SockaddrStorage>,
-    buffers: Box<[[u8; MAX_DATAGRAM_BYTES]; BATCH_SIZE]>,
+    buffers: [Vec<u8>; BATCH_SIZE],
 }
 
 impl DatagramReader {
-    pub fn new() -> Self {
+    pub fn new(max_datagram_bytes: usize) -> Self {
         Self {
             headers: MultiHeaders::preallocate(
                 BATCH_SIZE,
                 Some(nix::cmsg_space!(nix::sys::time::TimeVal)),
             ),
-            buffers: Box::new([[0; MAX_DATAGRAM_BYTES]; BATCH_SIZE]),
+            buffers: std::array::from_fn(|_| vec![0; max_datagram_bytes]),
         }
     }
 
@@ -142,7 +141,7 @@ mod tests {
         let address = socket.local_addr().unwrap();
         enable_timestamps(&socket).unwrap();
         socket.set_nonblocking(true).unwrap();
-        let mut reader = DatagramReader::new();
+        let mut reader = DatagramReader::new(64);
         // The kernel enables timestamping asynchronously, so the first datagrams may lack one.
         let has_early_timestamp = (0..100).any(|_| {
             for _ in 0..=BATCH_SIZE {

@@ -6,15 +6,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
-use mio::net::UdpSocket;
-use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use rtp_types::{RtpPacket, RtpPacketBuilder};
 use rustc_hash::FxHashMap;
 
 use crate::speech::KEY_PRESS_FRAMES;
+use crate::transport::delayed_socket::DelayedSocket;
 use crate::transport::rtcp::{PacketHeader, Reception, Reporter, SenderState};
-use crate::transport::timestamping::{DatagramReader, enable_timestamps};
-use crate::transport::{CallKey, CarrierLink, DenseMap};
+use crate::transport::timestamping::DatagramReader;
+use crate::transport::{CallKey, CarrierLink, CarrierPath, DenseMap};
 
 /// The kernel's memory for about 500 ms of one call's packets.
 const BUFFER_BYTES_PER_CALL: usize = 32 << 10;
@@ -26,8 +25,6 @@ const EVENT_KEYS: &[u8] = b"0123456789*#";
 const EVENT_PACKET_COUNT: u8 = KEY_PRESS_FRAMES + 2;
 const EVENT_VOLUME: u8 = 10;
 const MAX_PACKET_BYTES: usize = 512;
-/// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 struct Stream {
     peer: SocketAddr,
@@ -59,7 +56,7 @@ impl Stream {
     }
 
     /// Sends the next packet of the key press in progress, unless the line `is_lost`.
-    fn send_event(&mut self, socket: &UdpSocket, is_lost: bool) {
+    fn send_event(&mut self, socket: &DelayedSocket, is_lost: bool) {
         let Some(mut press) = self.key_press else {
             return;
         };
@@ -79,7 +76,7 @@ impl Stream {
         }
     }
 
-    fn send_packet(&self, socket: &UdpSocket, packet: RtpPacketBuilder<&[u8], &[u8]>) -> bool {
+    fn send_packet(&self, socket: &DelayedSocket, packet: RtpPacketBuilder<&[u8], &[u8]>) -> bool {
         let mut buffer = [0; MAX_PACKET_BYTES];
         let length = packet
             .ssrc(self.ssrc)
@@ -108,35 +105,27 @@ pub(super) struct AgentPacket {
 
 pub(super) struct MediaSockets {
     local_ip: IpAddr,
+    path: CarrierPath,
     /// Calls on one socket are told apart by the gateway's port.
     calls_per_socket: usize,
     /// They are read at each tick. On loopback, `epoll` would add its cost to the gateway's sends.
-    sockets: Vec<UdpSocket>,
+    sockets: Vec<DelayedSocket>,
     reader: DatagramReader,
     streams: DenseMap<Stream>,
     /// By socket index and peer address.
     keys: FxHashMap<(usize, SocketAddr), CallKey>,
 }
 
-/// Binds a socket on a free port of `ip`.
-pub(super) fn bind_socket(ip: IpAddr) -> Result<UdpSocket> {
-    let socket = UdpSocket::bind(SocketAddr::new(ip, 0))?;
-    enable_timestamps(&socket)?;
-    setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER_BYTES)?;
-    setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER_BYTES)?;
-    Ok(socket)
-}
-
 impl MediaSockets {
-    pub fn new(local_ip: IpAddr) -> Result<Self> {
-        let socket = bind_socket(local_ip)?;
-        let buffer_bytes =
-            getsockopt(&socket, sockopt::RcvBuf)?.min(getsockopt(&socket, sockopt::SndBuf)?);
+    pub fn new(local_ip: IpAddr, path: &CarrierPath) -> Result<Self> {
+        let socket = DelayedSocket::bind(local_ip, 0, path)?;
+        let buffer_bytes = socket.get_buffer_bytes()?;
         Ok(Self {
             local_ip,
+            path: path.clone(),
             calls_per_socket: buffer_bytes.div_ceil(BUFFER_BYTES_PER_CALL),
             sockets: vec![socket],
-            reader: DatagramReader::new(),
+            reader: DatagramReader::new(MAX_PACKET_BYTES),
             streams: DenseMap::new(),
             keys: FxHashMap::default(),
         })
@@ -149,7 +138,8 @@ impl MediaSockets {
     /// Returns the local RTP address of the call, and binds its socket at first use.
     pub fn bind_call(&mut self, key: CallKey) -> Result<SocketAddr> {
         while self.sockets.len() <= key.0 / self.calls_per_socket {
-            self.sockets.push(bind_socket(self.local_ip)?);
+            self.sockets
+                .push(DelayedSocket::bind(self.local_ip, 0, &self.path)?);
         }
         Ok(self.sockets[key.0 / self.calls_per_socket].local_addr()?)
     }
@@ -249,19 +239,18 @@ impl MediaSockets {
 
     /// Appends the packets that are waiting on a socket to `packets`.
     pub fn receive_packets(&mut self, socket_index: usize, packets: &mut Vec<AgentPacket>) {
-        self.reader
-            .read_datagrams(&self.sockets[socket_index], |bytes, source, read_time| {
-                let audio = RtpPacket::parse(bytes)
-                    .ok()
-                    .filter(|packet| packet.payload_type() == PCMU_PAYLOAD_TYPE)
-                    .and_then(|packet| Audio::try_from(packet.payload()).ok());
-                packets.extend(PacketHeader::parse(bytes).map(|header| AgentPacket {
-                    source,
-                    time: read_time(),
-                    audio: audio.filter(|audio| *audio != SILENCE),
-                    header,
-                }));
-            });
+        self.sockets[socket_index].read_datagrams(&mut self.reader, |bytes, source, read_time| {
+            let audio = RtpPacket::parse(bytes)
+                .ok()
+                .filter(|packet| packet.payload_type() == PCMU_PAYLOAD_TYPE)
+                .and_then(|packet| Audio::try_from(packet.payload()).ok());
+            packets.extend(PacketHeader::parse(bytes).map(|header| AgentPacket {
+                source,
+                time: read_time(),
+                audio: audio.filter(|audio| *audio != SILENCE),
+                header,
+            }));
+        });
     }
 
     /// Returns the number of packets lost before `packet`, or `None` if a partition discards it.

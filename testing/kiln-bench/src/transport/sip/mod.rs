@@ -11,19 +11,20 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kiln_net::read_clock;
 use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
-use mio::{Interest, Token};
 use rustc_hash::FxHashMap;
 
-use self::media::{AgentPacket, MediaSockets, bind_socket};
+use self::media::{AgentPacket, MediaSockets};
 use self::message::{DEFAULT_USER, Dialog, Message, build_sdp, build_tail};
 use self::network::Network;
 use self::recording::Recordings;
 use super::balancer::Balancer;
 use super::carrier::{EventQueue, Poller};
+use super::delayed_socket::DelayedSocket;
 use super::rtcp::Reception;
+use super::timestamping::DatagramReader;
 use super::{
-    CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent,
-    TransportEventKind,
+    CallKey, CarrierPath, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport,
+    TransportEvent, TransportEventKind,
 };
 
 /// Timer T1 of RFC 3261.
@@ -60,6 +61,7 @@ struct Call {
 pub(super) struct SipTransport {
     poller: Poller,
     network: Network,
+    signalling_reader: DatagramReader,
     dialled_user: String,
     recordings: Option<Recordings>,
     calls: DenseMap<Call>,
@@ -70,7 +72,11 @@ pub(super) struct SipTransport {
 }
 
 impl SipTransport {
-    pub fn new(gateways: &[GatewayAddress], has_redundant_media: bool) -> Result<Self> {
+    pub fn new(
+        gateways: &[GatewayAddress],
+        has_redundant_media: bool,
+        path: &CarrierPath,
+    ) -> Result<Self> {
         let balancer = Balancer::new(gateways)?;
         // Connecting a UDP socket sends nothing, and selects the interface that reaches the gateway.
         let gateway = balancer.get_address(0);
@@ -84,15 +90,15 @@ impl SipTransport {
         let local_ip = route.local_addr()?.ip();
 
         let poller = Poller::new()?;
-        let mut signalling = bind_socket(local_ip)?;
-        (poller.registry()).register(&mut signalling, Token(0), Interest::READABLE)?;
+        let signalling = DelayedSocket::bind(local_ip, 0, path)?;
         Ok(Self {
             poller,
+            signalling_reader: DatagramReader::new(MAX_DATAGRAM_BYTES),
             recordings: has_redundant_media.then(|| Recordings::new(balancer.count_gateways())),
             network: Network {
                 local_address: signalling.local_addr()?,
                 signalling,
-                media: MediaSockets::new(local_ip)?,
+                media: MediaSockets::new(local_ip, path)?,
                 balancer,
                 events: EventQueue::default(),
             },
@@ -164,16 +170,19 @@ impl SipTransport {
     }
 
     fn read_signalling(&mut self) -> Result<()> {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        while let Ok((length, source)) = self.network.signalling.recv_from(&mut buffer) {
+        let mut datagrams = Vec::new();
+        (self.network.signalling)
+            .read_datagrams(&mut self.signalling_reader, |bytes, source, _| {
+                datagrams.push((bytes.to_vec(), source))
+            });
+        for (bytes, source) in datagrams {
             if !self.network.balancer.find_link(source).can_receive() {
                 continue;
             }
-            let result =
-                Message::parse(&buffer[..length]).and_then(|message| match message.get_status() {
-                    Some(status) => self.handle_response(&message, status, source),
-                    None => self.handle_request(&message, source),
-                });
+            let result = Message::parse(&bytes).and_then(|message| match message.get_status() {
+                Some(status) => self.handle_response(&message, status, source),
+                None => self.handle_request(&message, source),
+            });
             result.with_context(|| format!("invalid SIP message from {source}"))?;
         }
         Ok(())
@@ -466,16 +475,14 @@ impl NetworkTransport for SipTransport {
 
     fn exchange_io(&mut self, _deadline: Timestamp) -> Result<()> {
         self.error.take().map_or(Ok(()), Err)?;
-        let has_signalling = !self.poller.poll_sockets()?.is_empty();
+        self.poller.wait_for_tick();
         let now = read_clock();
         let mut packets = Vec::new();
         // Media first, so that a goodbye's last frames are heard before its BYE.
         for socket_index in 0..self.network.media.count_sockets() {
             self.read_media(socket_index, &mut packets)?;
         }
-        if has_signalling {
-            self.read_signalling()?;
-        }
+        self.read_signalling()?;
         if self.poller.take_scan(now) {
             self.check_timeouts(now)?;
             if let Some(recordings) = &mut self.recordings {

@@ -2,15 +2,14 @@
 
 use std::net::SocketAddr;
 
-use mio::net::UdpSocket;
-
 use super::media::MediaSockets;
 use super::message::{Dialog, build_tail};
 use crate::transport::balancer::Balancer;
 use crate::transport::carrier::EventQueue;
+use crate::transport::delayed_socket::DelayedSocket;
 
 pub(super) struct Network {
-    pub signalling: UdpSocket,
+    pub signalling: DelayedSocket,
     pub local_address: SocketAddr,
     pub media: MediaSockets,
     pub balancer: Balancer,

@@ -249,7 +249,7 @@ impl Call {
                 .unwrap_or(self.gateway_index),
         };
         let media = MediaStream::connect(
-            network.balancer.get_address(gateway_index),
+            network.balancer.get_stream_address(gateway_index),
             target,
             network.webhook.sign_request(&target.url, &[]),
             &self.call_sid,
