@@ -34,6 +34,7 @@ impl ClusterTools {
     /// Uses the controllers of `config`.
     pub fn new(config: &ClusterConfig, access: ClusterAccess) -> Self {
         let controllers = config
+            .topology
             .iter_nodes()
             .filter(|node| node.kind == NodeKind::Controller);
         Self {

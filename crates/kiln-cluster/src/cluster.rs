@@ -96,7 +96,7 @@ impl Cluster {
     pub fn load(path: &Path) -> Result<Self> {
         let config = ClusterConfig::load(path, &[])?;
         Ok(Self {
-            nodes: config.list_nodes(),
+            nodes: config.topology.list_nodes(),
             access: config.load_access()?,
             config,
         })

@@ -1,16 +1,18 @@
 //! Sizes a cluster for one machine.
 
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
 use serde::Deserialize;
 
-use crate::config::{get_default_first_port, parse_table};
-use crate::topology::{MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST};
-use crate::{ClusterFile, Host, ModelKind, Override, PortReservation};
+use crate::config::parse_table;
+use crate::topology::{
+    MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST, get_default_first_port,
+};
+use crate::{ClusterConfig, Host, ModelKind, Override, PortReservation, SharedSettings, Topology};
 
 const MAX_LOCAL_CALLS: u32 = 200_000;
 // Each leaves room for the calls of a lost zone. `journal/density.md` has the measurements.
@@ -59,8 +61,11 @@ struct LayoutOverrides {
     layout: Layout,
 }
 
-/// Builds the cluster file of a loopback cluster whose processes are labelled with zones and machines.
-pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortReservation)> {
+/// Builds the cluster file, to be saved at `path`, of a loopback cluster whose processes are labelled with zones and machines.
+pub fn plan_local_cluster(
+    options: &LocalOptions,
+    path: &Path,
+) -> Result<(ClusterConfig, PortReservation)> {
     let calls = options.calls;
     ensure!(
         (1..=MAX_LOCAL_CALLS).contains(&calls),
@@ -86,7 +91,7 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
     }
     // All the gateways share one host's ports. Only a large cluster needs the ephemeral ones too.
     let last_rtp_port = if calls > 2000 { 65535 } else { 32767 };
-    let file = ClusterFile {
+    let settings = SharedSettings {
         calls,
         profile: options
             .profile
@@ -107,10 +112,19 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
             .into_iter()
             .collect(),
         gateway: toml::toml! { sip.rtp_ports = [10000, last_rtp_port] },
-        hosts,
-        ..ClusterFile::default()
+        ..SharedSettings::default()
     };
-    Ok((file.apply_overrides(&overrides)?, reservation))
+    let mut config = ClusterConfig {
+        path: std::path::absolute(path)?,
+        settings,
+        topology: Topology {
+            hosts,
+            ..Topology::default()
+        },
+        ..ClusterConfig::default()
+    };
+    config.apply_overrides(&overrides)?;
+    Ok((config, reservation))
 }
 
 fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
@@ -161,6 +175,7 @@ fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
         Host {
             name: format!("z{zone}m{machine}"),
             address: Ipv4Addr::LOCALHOST.to_string(),
+            public_ip: None,
             zone,
             first_port: get_default_first_port(),
             gateways: get_share(gateways) as u16,

@@ -14,7 +14,7 @@ mod topology;
 mod usage;
 
 pub use cluster::{Cluster, ClusterStatus};
-pub use config::{AgentSection, ClusterConfig, ClusterFile, Host, ModelKind, Override};
+pub use config::{AgentSection, ClusterConfig, ModelKind, Override, SharedSettings};
 pub use layout::{LocalOptions, plan_local_cluster};
 pub use local::LocalCluster;
 pub use ports::PortReservation;
@@ -22,5 +22,5 @@ pub use supervisor::{LaunchOptions, Supervisor};
 pub use supervisor_lock::{
     ensure_not_running, ensure_same_file, find_supervisor, is_file_open, list_uninherited_variables,
 };
-pub use topology::{NodeKind, NodeSpec, Port};
+pub use topology::{Host, NodeKind, NodeSpec, Port, Share, Topology};
 pub use usage::{RoleUsage, Usage, read_cpu_seconds};

@@ -37,15 +37,12 @@ impl LocalCluster {
         options: &LocalOptions,
         configure: impl FnOnce(&mut ClusterConfig) -> Result<BTreeMap<String, LaunchOptions>>,
     ) -> Result<Self> {
-        let (file, ports) = plan_local_cluster(options)?;
         let directory = tempfile::Builder::new()
             .prefix("kiln-")
             .tempdir()
             .context("cannot create a temporary directory")?;
-        let mut config = ClusterConfig {
-            path: std::path::absolute(directory.path().join("cluster.toml"))?,
-            file,
-        };
+        let (mut config, ports) =
+            plan_local_cluster(options, &directory.path().join("cluster.toml"))?;
         let program = options
             .program
             .clone()
@@ -57,7 +54,7 @@ impl LocalCluster {
         )?;
 
         let mut launch_options = configure(&mut config)?;
-        config.file.save(&config.path)?;
+        config.save(&config.path)?;
         let check = std::process::Command::new(&program)
             .args(["cluster", "check", "--config"])
             .arg(&config.path)
@@ -70,7 +67,7 @@ impl LocalCluster {
                 .trim_start_matches("error: ")
         );
 
-        for node in config.list_nodes() {
+        for node in config.topology.list_nodes() {
             let options = launch_options.remove(&node.name).unwrap_or_default();
             supervisor.add_node(node, options);
         }

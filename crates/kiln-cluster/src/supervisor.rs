@@ -117,7 +117,7 @@ impl Supervisor {
                 continue;
             }
             let is_replaced = |removed: &NodeSpec| {
-                config.iter_nodes().any(|node| {
+                config.topology.iter_nodes().any(|node| {
                     node.kind == removed.kind
                         || (matches!(node.kind, NodeKind::Log { .. })
                             && node.get_address(Port::Main) == removed.get_address(Port::Main))
@@ -128,6 +128,7 @@ impl Supervisor {
                 .ok()
                 .and_then(|previous| {
                     previous
+                        .topology
                         .iter_nodes()
                         .find(|node| get_removal_path(&config, &node.name) == path)
                 });
@@ -227,14 +228,14 @@ impl Supervisor {
             self.add_node(node, LaunchOptions::default());
         }
         let removed_names = Vec::from_iter(removed_names);
-        let previous_file = std::mem::replace(&mut self.lock_state().config, config.clone()).file;
+        let previous_config = std::mem::replace(&mut self.lock_state().config, config.clone());
         self.update_processes(&removed_names, |process| {
             if matches!(process.node.kind, NodeKind::Log { .. })
                 && process.start_at.is_some()
                 && process.removal_file.is_none()
             {
                 let path = get_removal_path(config, &process.node.name);
-                match previous_file.save(&path) {
+                match previous_config.save(&path) {
                     Ok(()) => process.removal_file = Some(path),
                     Err(error) => tracing::error!("{error:#}"),
                 }
@@ -420,7 +421,7 @@ impl Process {
         }
         let child = command
             .spawn()
-            .inspect(|child| pin_child(&self.node, Pid::from_child(child), config.file.calls))
+            .inspect(|child| pin_child(&self.node, Pid::from_child(child), config.settings.calls))
             .map(|child| self.child.insert(child));
         if self.launch_options.cores.is_some() {
             sched_setaffinity(None, &own_cores)?;

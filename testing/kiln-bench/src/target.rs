@@ -98,7 +98,7 @@ fn load_twilio_account(cluster: &Cluster) -> Result<TwilioAccount> {
     let get_setting = |key| {
         cluster
             .config
-            .file
+            .settings
             .gateway
             .get("twilio")?
             .get(key)?
@@ -138,7 +138,7 @@ pub fn read_ledger(cluster: &Cluster, findings: &Findings) -> Result<Vec<LedgerE
 pub(crate) fn search_ledger(cluster: &Cluster, filter: &LedgerFilter) -> Result<Vec<LedgerEntry>> {
     let client = ClaimsClient::new(
         &cluster.config.get_claims_url()?,
-        cluster.config.file.claims.token.clone(),
+        cluster.config.settings.claims.token.clone(),
     )?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

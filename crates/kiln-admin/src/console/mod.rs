@@ -92,7 +92,7 @@ impl Console {
         self.spawn_job("overview", SAMPLE_INTERVAL, move |console| {
             let status = cluster.fetch_status().map_err(std::io::Error::other)?;
             console.overview.lock().add_sample(
-                cluster.config.file.calls,
+                cluster.config.settings.calls,
                 &cluster.nodes,
                 status,
                 std::time::Instant::now(),

@@ -113,10 +113,7 @@ fn damaged_later_call_stops_an_action_that_has_no_sequence() {
 fn action_stays_unsent_if_no_controller_is_reachable() {
     let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
     let (call, id) = park_approval(&fixture, 1);
-    let config = kiln_cluster::ClusterConfig {
-        path: PathBuf::new(),
-        file: Default::default(),
-    };
+    let config = kiln_cluster::ClusterConfig::default();
     let resolution: Resolution =
         serde_json::from_str(r#"{"decision": "execute", "operator": "test"}"#).unwrap();
     let tools = ClusterTools::new(&config, ClusterAccess::default());

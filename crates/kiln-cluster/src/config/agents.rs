@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
-use super::ClusterFile;
+use super::SharedSettings;
 
 /// One `[agent.NAME]` table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct AgentSection {
     pub language_model: Option<Table>,
 }
 
-impl ClusterFile {
+impl SharedSettings {
     /// Returns the name of the agent for each normalized number and for `*`.
     pub fn build_agent_routes(&self) -> Result<BTreeMap<String, String>> {
         let mut routes = BTreeMap::new();

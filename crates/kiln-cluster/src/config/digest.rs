@@ -1,6 +1,6 @@
 //! Hashes of the settings, which show that hosts differ or that a node runs with old ones.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::Result;
 use kiln_protocol::node::Stage;
@@ -17,6 +17,7 @@ pub(crate) struct StartupSettings {
     digest: String,
     pub zone: u32,
     host_address: String,
+    public_ip: Option<IpAddr>,
     /// `None` for a worker.
     pub listen_address: Option<SocketAddr>,
     /// A worker's index and the number of its stage's workers in its zone, which select its controllers.
@@ -27,23 +28,12 @@ impl StartupSettings {
     /// `digest` is the startup digest of the node's kind.
     pub fn new(config: &ClusterConfig, node: &NodeSpec, digest: String) -> Self {
         let has_listener = !matches!(node.kind, NodeKind::Worker { .. });
+        let share = config.topology.compute_share(node);
         Self {
             digest,
+            public_ip: node.public_ip.filter(|_| node.kind == NodeKind::Gateway),
             zone: node.zone,
-            worker_subset: match node.kind {
-                NodeKind::Worker { stage } => {
-                    let hosts = config
-                        .file
-                        .hosts
-                        .iter()
-                        .filter(|host| host.zone == node.zone);
-                    Some([
-                        node.index_in_zone,
-                        hosts.filter_map(|host| host.workers.get(&stage)).sum(),
-                    ])
-                }
-                _ => None,
-            },
+            worker_subset: (!has_listener).then_some([share.index_in_zone, share.zone_peer_count]),
             host_address: if has_listener {
                 node.host_address.clone()
             } else {
@@ -57,14 +47,14 @@ impl StartupSettings {
 impl ClusterConfig {
     /// Hashes what must be equal in every host's file. It is too short to reveal a secret.
     pub fn compute_file_digest(&self) -> Result<u32> {
-        let mut table = Table::try_from(&self.file)?;
+        let mut table = self.build_table()?;
         table.remove("data_directory");
         Ok(xxh3_64(table.to_string().as_bytes()) as u32)
     }
 
     /// Hashes all settings, with what their paths lead to on this host.
     pub(crate) fn compute_resolved_digest(&self) -> Result<u64> {
-        Ok(self.hash_settings(&Table::try_from(&self.file)?).digest())
+        Ok(self.hash_settings(&self.build_table()?).digest())
     }
 
     fn hash_settings(&self, table: &Table) -> Xxh3 {
@@ -77,35 +67,37 @@ impl ClusterConfig {
 
     /// Hashes the settings and files that a node of `kind` reads only when it starts.
     pub(crate) fn compute_startup_digest(&self, kind: NodeKind) -> Result<String> {
-        let mut table = Table::try_from(&self.file)?;
+        let mut table = self.build_table()?;
         table.retain(|key, _| is_read_at_startup(kind, key));
         let mut hasher = self.hash_settings(&table);
         if is_read_at_startup(kind, "claims") {
-            hasher.update(&self.get_claims_concurrency_limit().to_le_bytes());
-            let counts = self
-                .file
-                .hosts
-                .iter()
-                .filter_map(|host| host.workers.get(&Stage::Tool));
-            hasher.update(&counts.sum::<u32>().to_le_bytes());
+            hasher.update(&self.settings.get_claims_concurrency_limit().to_le_bytes());
+            let tool = NodeKind::Worker { stage: Stage::Tool };
+            hasher.update(&self.topology.count_nodes(tool, None).to_le_bytes());
             hasher.update(self.get_claims_url().unwrap_or_default().as_bytes());
         }
         if kind == NodeKind::Gateway && self.has_direct_stream_copies() {
-            for node in self.list_nodes().iter().filter(|node| node.kind == kind) {
+            for node in self
+                .topology
+                .list_nodes()
+                .iter()
+                .filter(|node| node.kind == kind)
+            {
                 hasher.update(
                     format!("{} {}\n", node.name, node.get_address(Port::Twilio)).as_bytes(),
                 );
             }
         }
         if let Some(token) = self
-            .file
+            .settings
             .console
             .get("metrics_token")
             .filter(|_| kind.is_member())
         {
             hasher.update(token.to_string().as_bytes());
         }
-        if let (NodeKind::Log { .. }, Some(days)) = (kind, self.file.console.get("retention_days"))
+        if let (NodeKind::Log { .. }, Some(days)) =
+            (kind, self.settings.console.get("retention_days"))
         {
             hasher.update(days.to_string().as_bytes());
         }
@@ -114,7 +106,7 @@ impl ClusterConfig {
 
     /// Returns whether a gateway tells Twilio the other gateways' addresses.
     fn has_direct_stream_copies(&self) -> bool {
-        self.file.gateway.get("twilio").is_some_and(|twilio| {
+        self.settings.gateway.get("twilio").is_some_and(|twilio| {
             twilio.get("redundant_stream") == Some(&Value::Boolean(true))
                 && twilio.get("stream_url").is_none()
         })
@@ -206,8 +198,9 @@ mod tests {
                     include_str!("../../../../deploy/cluster.toml").replace("192.0.2.11", address);
                 let text = format!("{text}\n[gateway.twilio]\nredundant_stream = {has_copies}");
                 let config = ClusterConfig {
-                    file: toml::from_str(&text).unwrap(),
-                    path: "/cluster.toml".into(),
+                    settings: toml::from_str(&text).unwrap(),
+                    topology: toml::from_str(&text).unwrap(),
+                    ..Default::default()
                 };
                 config.compute_startup_digest(NodeKind::Gateway).unwrap()
             });
@@ -219,8 +212,8 @@ mod tests {
     fn controller_restarts_for_other_models_because_it_holds_their_prompts() {
         let [before, after] = ["", "models = 'speech'"].map(|text| {
             let config = ClusterConfig {
-                file: toml::from_str(text).unwrap(),
-                path: "/cluster.toml".into(),
+                settings: toml::from_str(text).unwrap(),
+                ..Default::default()
             };
             config.compute_startup_digest(NodeKind::Controller).unwrap()
         });

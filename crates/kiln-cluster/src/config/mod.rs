@@ -1,23 +1,25 @@
 //! A loaded cluster file, and the paths and settings that derive from it.
 
-use std::os::unix::fs::DirBuilderExt;
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use kiln_net::{ClusterAccess, Tls};
 use serde::de::DeserializeOwned;
 use toml::Table;
 
 pub use self::agents::AgentSection;
 pub(crate) use self::digest::StartupSettings;
-pub(crate) use self::file::get_default_first_port;
-pub use self::file::{ClusterFile, Host, ModelKind};
 pub use self::overrides::Override;
+pub use self::settings::{ModelKind, SharedSettings};
+use crate::Topology;
 
 mod agents;
 mod cluster_id;
 mod digest;
-mod file;
 mod overrides;
+mod settings;
 
 /// Deserializes `table`. An error names the key, prefixed with `prefix`.
 pub(crate) fn parse_table<T: DeserializeOwned>(prefix: &str, table: Table) -> Result<T> {
@@ -37,35 +39,63 @@ fn resolve_directory(path: &Path) -> std::io::Result<PathBuf> {
 }
 
 /// A cluster file and its location.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ClusterConfig {
     /// The file's absolute path. Relative paths in the file start from its directory.
     pub path: PathBuf,
-    /// The file's contents.
-    pub file: ClusterFile,
+    /// What all hosts share.
+    pub settings: SharedSettings,
+    /// Which hosts exist.
+    pub topology: Topology,
+    /// The command line's changes to the file, which a reload applies again.
+    pub overrides: Vec<Override>,
+    /// The absolute path from which it was loaded, with its symbolic links.
+    pub source_path: Option<PathBuf>,
+    /// This is an earlier version of the file, from which a removed node runs until it has drained.
+    pub is_superseded: bool,
 }
 
 impl ClusterConfig {
     /// Reads and validates the cluster file at `path`.
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
         let mut config = Self::load_unchecked(path)?;
-        let source_path = config.file.source_path.take();
-        config.file = config.file.apply_overrides(overrides)?;
-        config.file.source_path = source_path;
-        config.file.applied_overrides = overrides.to_vec();
+        config.apply_overrides(overrides)?;
+        config.overrides = overrides.to_vec();
         config.validate()?;
         Ok(config)
     }
 
     /// Only parses the file, which is enough to find the data directory and stop the nodes.
     pub fn load_unchecked(path: &Path) -> Result<Self> {
+        let file_name = path.display().to_string();
+        let text = std::fs::read_to_string(path).with_context(|| file_name.clone())?;
         Ok(Self {
-            file: ClusterFile {
-                source_path: Some(std::path::absolute(path)?),
-                ..kiln_toml::load_toml(path)?
-            },
+            settings: kiln_toml::parse_toml(&file_name, &text)?,
+            topology: kiln_toml::parse_toml(&file_name, &text)?,
             path: resolve_directory(path)?,
+            source_path: Some(std::path::absolute(path)?),
+            ..Self::default()
         })
+    }
+
+    /// Writes the file to `path`, readable only by its owner because it holds tokens.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let text = self.build_table()?.to_string();
+        let file = std::fs::File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(path);
+        file.and_then(|mut file| file.write_all(text.as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Returns the file's contents.
+    fn build_table(&self) -> Result<Table> {
+        let mut table = Table::try_from(&self.settings)?;
+        table.extend(Table::try_from(&self.topology)?);
+        Ok(table)
     }
 
     /// Returns the path from which to load the file again. It follows a symbolic link that a
@@ -78,14 +108,25 @@ impl ClusterConfig {
                 new == old && self.has_same_cluster_id(&current)
             })
         };
-        (self.file.source_path.as_deref().filter(has_same_data)).unwrap_or(&self.path)
+        (self.source_path.as_deref().filter(has_same_data)).unwrap_or(&self.path)
     }
 
     /// Checks the top-level keys and the hosts. Each role checks its own section.
     pub fn validate(&self) -> Result<()> {
-        self.file
-            .validate()
+        (self.settings.validate())
+            .and_then(|()| self.topology.validate())
+            .and_then(|()| self.ensure_tls())
             .with_context(|| self.path.display().to_string())
+    }
+
+    fn ensure_tls(&self) -> Result<()> {
+        match self.topology.find_remote_host() {
+            Some(host) if self.settings.tls_directory.is_none() => bail!(
+                "`tls_directory`: required because {} is not a loopback address; create it with `kiln cluster certificates`",
+                host.address
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Deserializes a role's `section`, which is named `name` in the file.
@@ -101,7 +142,7 @@ impl ClusterConfig {
     /// Returns `name` inside the data directory.
     pub fn get_data_path(&self, name: &str) -> PathBuf {
         self.resolve_path(
-            self.file
+            self.settings
                 .data_directory
                 .as_deref()
                 .unwrap_or(Path::new("data")),
@@ -123,31 +164,17 @@ impl ClusterConfig {
             })
     }
 
-    /// Returns the number of concurrent requests that the claims system accepts.
-    pub fn get_claims_concurrency_limit(&self) -> u32 {
-        let server_limit = self
-            .file
-            .claims_server
-            .get("max_in_flight")
-            .and_then(|limit| limit.as_integer()?.try_into().ok());
-        self.file
-            .claims
-            .max_in_flight
-            .or(server_limit)
-            .unwrap_or(self.file.calls.div_ceil(10).max(4))
-    }
-
     /// Returns the `[archive]` section. Its default directory is `archive` in the data directory.
     pub fn load_archive_settings(&self) -> Result<kiln_archive::Settings> {
         let mut settings: kiln_archive::Settings =
-            self.parse_section("archive", &self.file.archive)?;
+            self.parse_section("archive", &self.settings.archive)?;
         // An archive on each host's own disk would hide tombstones from the other replicas.
         ensure!(
-            !self.file.archive.is_empty() || self.file.hosts.iter().all(Host::is_loopback),
+            !self.settings.archive.is_empty() || self.topology.find_remote_host().is_none(),
             "{}: `archive`: a cluster on several machines needs `archive.s3`, or an `archive.directory` that all hosts share",
             self.path.display()
         );
-        let has_directory = self.file.archive.contains_key("directory");
+        let has_directory = self.settings.archive.contains_key("directory");
         settings.must_exist = has_directory;
         settings.directory = if has_directory {
             self.resolve_path(&settings.directory)
@@ -159,55 +186,34 @@ impl ClusterConfig {
 
     /// Returns the model profile's path, or `None` for the built-in profile.
     pub fn get_profile_path(&self) -> Option<PathBuf> {
-        Some(self.resolve_path(self.file.profile.as_deref()?))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn load_edited(from: &str, to: &str) -> Result<ClusterConfig> {
-        let hosts = (0..3).map(|zone| {
-            format!("[[host]]\nname = \"h{zone}\"\naddress = \"127.0.0.1\"\nzone = {zone}\nfirst_port = 7{zone}00\ncontrollers = 1\nlog_groups = [0]\nworkers = {{ tts = 2 }}\n")
-        });
-        let text = format!("calls = 10\n{}", hosts.collect::<String>()).replace(from, to);
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("cluster.toml");
-        std::fs::write(&path, text).unwrap();
-        ClusterConfig::load(&path, &[])
+        Some(self.resolve_path(self.settings.profile.as_deref()?))
     }
 
-    #[test]
-    fn byte_order_mark_and_crlf_are_accepted() {
-        for (from, to) in [("\n", "\r\n"), ("calls", "\u{feff}calls")] {
-            assert_eq!(load_edited(from, to).unwrap().list_nodes().len(), 12);
-        }
+    /// Loads the seed addresses, the cluster's id and the TLS credentials.
+    pub fn load_access(&self) -> Result<ClusterAccess> {
+        let tls = self
+            .settings
+            .tls_directory
+            .as_deref()
+            .map(|directory| Tls::load(&self.resolve_path(directory)));
+        Ok(ClusterAccess {
+            seeds: self.topology.list_seeds(),
+            id: Some(self.load_cluster_id()?),
+            tls: tls
+                .transpose()
+                .with_context(|| format!("{}: `tls_directory`", self.path.display()))?,
+        })
     }
 
-    #[test]
-    fn error_names_the_file_and_the_key() {
-        for (from, to, key) in [
-            ("calls = 10", "", "`calls`"),
-            ("calls", "call", "`call`"),
-            ("zone = 2", "zone = 3", "`host[2].zone`"),
-            ("zone = 2", "zone = 1", "`host.log_groups`"),
-            ("7200", "7150", "`host[2].first_port`"),
-            ("h1", "h0", "`host[1].name`"),
-            ("127.0.0.1", "127.0.0.1:7000", "`host[0].address`"),
-            (
-                "calls = 10",
-                "calls = 10\nclaims.url = 'claims'",
-                "`claims.url`",
-            ),
-            ("tts", "speech", "`host[0].workers"),
-            ("127.0.0.1", "host.example", "`tls_directory`"),
-        ] {
-            let message = format!("{:#}", load_edited(from, to).unwrap_err());
-            assert!(
-                message.contains("cluster.toml") && message.contains(key),
-                "{message}"
-            );
-        }
+    /// Returns the claims system's base URL.
+    pub fn get_claims_url(&self) -> Result<String> {
+        let url =
+            (self.settings.claims.url.clone()).or_else(|| self.topology.find_claims_server_url());
+        url.with_context(|| {
+            format!(
+                "{}: `claims.url`: required because no host has `claims_server = true`",
+                self.path.display()
+            )
+        })
     }
 }

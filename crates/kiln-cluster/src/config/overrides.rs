@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use toml::{Table, Value};
 
-use crate::ClusterFile;
+use crate::ClusterConfig;
 use crate::config::parse_table;
 
 /// A `section.key=value` setting from the command line.
@@ -45,15 +45,17 @@ impl Override {
     }
 }
 
-impl ClusterFile {
-    pub(crate) fn apply_overrides(self, overrides: &[Override]) -> Result<Self> {
+impl ClusterConfig {
+    pub(crate) fn apply_overrides(&mut self, overrides: &[Override]) -> Result<()> {
         if overrides.is_empty() {
-            return Ok(self);
+            return Ok(());
         }
-        let mut table = Table::try_from(self)?;
+        let mut table = self.build_table()?;
         overrides
             .iter()
             .try_for_each(|setting| setting.apply_to(&mut table))?;
-        parse_table("", table).context("--set")
+        self.settings = parse_table("", table.clone()).context("--set")?;
+        self.topology = parse_table("", table).context("--set")?;
+        Ok(())
     }
 }

@@ -205,12 +205,7 @@ fn load_cluster(path: &Path, host: Option<&str>) -> Result<Cluster> {
     let cluster = Cluster::load(path)?;
     if let Some(host) = host {
         ensure!(
-            cluster
-                .config
-                .file
-                .hosts
-                .iter()
-                .any(|entry| entry.name == host),
+            cluster.config.topology.find_host(host).is_some(),
             "--host {host}: {} has no host with this name",
             path.display()
         );
@@ -248,16 +243,12 @@ fn write_local_config(arguments: &UpArguments) -> Result<Option<PortReservation>
         has_console: true,
         ..LocalOptions::default()
     };
-    let (file, ports) = plan_local_cluster(&options)?;
-    let config = ClusterConfig {
-        path: std::path::absolute(path)?,
-        file,
-    };
+    let (config, ports) = plan_local_cluster(&options, path)?;
     ensure_not_running(&config, None)?;
     config.validate()?;
     check_settings(&config)?;
     std::fs::create_dir_all(config.resolve_path(Path::new("")))?;
-    config.file.save(path)?;
+    config.save(path)?;
     Ok(Some(ports))
 }
 
@@ -271,7 +262,7 @@ fn start_in_background(
     ensure_not_running(config, host)?;
     speech::fetch_models(config, host)?;
     let ports = new_ports.map_or_else(
-        || PortReservation::reserve_hosts(&config.file.hosts, host),
+        || PortReservation::reserve_hosts(&config.topology.hosts, host),
         Ok,
     )?;
     ports.share_with_children()?;
@@ -307,7 +298,7 @@ fn start_in_background(
     println!(
         "{} processes are ready for {} calls.",
         cluster.nodes.len(),
-        config.file.calls
+        config.settings.calls
     );
     print_endpoints(cluster);
     Ok(())
@@ -347,9 +338,8 @@ fn stop_supervisor(config: &ClusterConfig, host: Option<&str>, signal: Signal) -
 }
 
 fn list_host_nodes(cluster: &Cluster, host: Option<&str>) -> Result<Vec<NodeSpec>> {
-    let hosts = &cluster.config.file.hosts;
     ensure!(
-        host.is_some() || hosts.iter().all(|entry| entry.is_loopback()),
+        host.is_some() || cluster.config.topology.find_remote_host().is_none(),
         "--host is required because the cluster spans several machines"
     );
     Ok(cluster.list_host_nodes(host).into_iter().cloned().collect())
@@ -360,13 +350,13 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
     let nodes = list_host_nodes(cluster, host)?;
     ensure_not_running(&cluster.config, host)?;
     let _ports = (!inherits_ports)
-        .then(|| PortReservation::reserve_hosts(&cluster.config.file.hosts, host))
+        .then(|| PortReservation::reserve_hosts(&cluster.config.topology.hosts, host))
         .transpose()?;
     cluster.config.assign_archive_id()?;
     let supervisor = Supervisor::new(find_program_path()?, cluster.config.clone(), host)?;
     supervisor.set_nodes(&cluster.config, nodes);
     supervisor.resume_removed_replicas(host)?;
-    let mut reserved_hosts = cluster.config.file.hosts.clone();
+    let mut reserved_hosts = cluster.config.topology.hosts.clone();
     let mut added_ports = Vec::new();
     let mut applied_config = cluster.config.clone();
     for signal in signals.forever() {
@@ -378,7 +368,7 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
                 Ok((nodes, config)) => {
                     supervisor.reload_nodes();
                     supervisor.set_nodes(&config, nodes);
-                    let mut hosts = config.file.hosts.clone();
+                    let mut hosts = config.topology.hosts.clone();
                     applied_config = config;
                     hosts.retain(|new| {
                         let is_same = |old: &Host| {

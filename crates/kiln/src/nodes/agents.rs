@@ -32,7 +32,7 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()> {
     let (config, name) = (arguments.config.load_cluster()?.config, &arguments.name);
     ensure_agent_exists(&config, name)?;
-    let mut spec = config.list_nodes().swap_remove(0);
+    let mut spec = config.topology.list_nodes().swap_remove(0);
     spec.zone = arguments.zone;
     let mut context = NodeContext { config, spec };
     let mut threads = Vec::new();
@@ -45,7 +45,7 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
 
 pub(crate) fn ensure_agent_exists(config: &ClusterConfig, name: &str) -> Result<()> {
     ensure!(
-        name == DEFAULT_AGENT || config.file.agents.contains_key(name),
+        name == DEFAULT_AGENT || config.settings.agents.contains_key(name),
         "{} has no [agent.{name}] table",
         config.path.display()
     );
@@ -60,7 +60,7 @@ pub(super) fn spawn_language_model_workers(
     let mut threads = Vec::new();
     for name in context
         .config
-        .file
+        .settings
         .agents
         .keys()
         .filter(|_| matches!(stage, Stage::Reasoning | Stage::Tool))
@@ -111,7 +111,7 @@ pub(crate) fn build_toolbox(
     application: &Application,
 ) -> Result<Toolbox> {
     let settings = config
-        .file
+        .settings
         .agents
         .get(name)
         .map(|agent| agent.settings.clone())
@@ -126,7 +126,7 @@ pub(crate) fn load_language_model(
     name: &str,
 ) -> Result<Option<Application<'static>>> {
     let Some(table) = config
-        .file
+        .settings
         .agents
         .get(name)
         .and_then(|agent| agent.language_model.as_ref())
@@ -150,7 +150,7 @@ pub(crate) fn load_language_model(
 }
 
 pub(super) fn check_settings(config: &ClusterConfig) -> Result<()> {
-    for name in config.file.agents.keys() {
+    for name in config.settings.agents.keys() {
         if let Some(application) = load_language_model(config, name)? {
             build_toolbox(config, name, &application)?;
         }

@@ -9,10 +9,10 @@ use super::NodeContext;
 
 fn build_settings(context: &NodeContext) -> Result<Settings> {
     let config = &context.config;
-    let mut section = config.file.claims_server.clone();
+    let mut section = config.settings.claims_server.clone();
     section
         .entry("max_in_flight")
-        .or_insert(config.get_claims_concurrency_limit().into());
+        .or_insert(config.settings.get_claims_concurrency_limit().into());
     let behavior = Behavior {
         seed: context.derive_seed(),
         ..config.parse_section("claims_server", &section)?
@@ -22,7 +22,7 @@ fn build_settings(context: &NodeContext) -> Result<Settings> {
         .with_context(|| format!("{}: `claims_server`", config.path.display()))?;
     let (listen, token) = (
         context.spec.get_listen_address(Port::Main),
-        config.file.claims.token.clone(),
+        config.settings.claims.token.clone(),
     );
     ensure!(
         listen.ip().is_loopback() || token.is_some(),

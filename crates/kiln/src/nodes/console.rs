@@ -13,7 +13,7 @@ use super::NodeContext;
 
 /// Parses and validates the `[console]` section.
 pub(crate) fn load_settings(config: &ClusterConfig) -> Result<Settings> {
-    let settings: Settings = config.parse_section("console", &config.file.console)?;
+    let settings: Settings = config.parse_section("console", &config.settings.console)?;
     settings
         .validate()
         .map_err(|cause| anyhow!("{}: {cause}", config.path.display()))?;
@@ -40,7 +40,7 @@ fn load_node_settings(NodeContext { config, spec }: &NodeContext) -> Result<Sett
         config.path.display()
     );
     let tls_directory = config
-        .file
+        .settings
         .tls_directory
         .as_ref()
         .filter(|_| !spec.get_listen_address(Port::Main).ip().is_loopback());

@@ -9,22 +9,19 @@ use super::NodeContext;
 const HEAP_BYTES_PER_CALL: usize = 128 << 10;
 
 /// Reads the `controller` table. The rating defaults to an equal share of the cluster's `calls`.
-fn load_settings(NodeContext { config, .. }: &NodeContext) -> Result<Settings> {
-    let section = &config.file.controller;
+fn load_settings(context: &NodeContext) -> Result<Settings> {
+    let config = &context.config;
+    let section = &config.settings.controller;
     let mut settings: Settings = config.parse_section("controller", section)?;
-    settings.agent_routes = config.file.build_agent_routes()?;
-    let hosts = config.file.hosts.iter();
-    settings.admission.controller_count = hosts
-        .map(|host| u32::from(host.controllers))
-        .sum::<u32>()
-        .max(1);
+    settings.agent_routes = config.settings.build_agent_routes()?;
+    settings.admission.controller_count = context.compute_share().peer_count;
     if section
         .get("admission")
         .and_then(|table| table.get("rated_call_count"))
         .is_none()
     {
         settings.admission.rated_call_count = config
-            .file
+            .settings
             .calls
             .div_ceil(settings.admission.controller_count);
     }

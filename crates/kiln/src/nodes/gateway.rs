@@ -68,16 +68,17 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
     }
     let gateways = context
         .config
+        .topology
         .list_nodes()
         .into_iter()
         .filter(|node| node.kind == context.spec.kind);
     settings.twilio.gateway_addresses = gateways
         .map(|node| (node.name.clone(), node.get_address(Port::Twilio)))
         .collect();
-    let call_count =
-        context.config.file.calls as usize / settings.twilio.gateway_addresses.len().max(1);
-    crate::heap::prefault_heap(HEAP_BYTES_PER_CALL * call_count);
-    let apology = if context.config.file.has_speech_models() && settings.apology_file.is_none() {
+    let call_count = context.config.settings.calls / context.compute_share().peer_count;
+    crate::heap::prefault_heap(HEAP_BYTES_PER_CALL * call_count as usize);
+    let apology = if context.config.settings.has_speech_models() && settings.apology_file.is_none()
+    {
         super::speech::synthesize_prompt(&context.config, APOLOGY_TEXT)?
     } else {
         load_apology(&settings)?
@@ -87,7 +88,8 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
 
 fn load_settings(context: &NodeContext) -> Result<Settings> {
     let config = &context.config;
-    let mut settings: Settings = config.parse_section("gateway", &config.file.gateway)?;
+    let mut settings: Settings = config.parse_section("gateway", &config.settings.gateway)?;
+    settings.sip.public_ip = context.spec.public_ip.or(settings.sip.public_ip);
     for path in settings.list_paths() {
         *path = config.resolve_path(path);
     }

@@ -14,7 +14,7 @@ pub(crate) mod worker;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use kiln_cluster::{ClusterConfig, ClusterFile, NodeKind, NodeSpec, Override, Port};
+use kiln_cluster::{ClusterConfig, NodeKind, NodeSpec, Override, Port, Share};
 use kiln_net::{Node, NodeOptions};
 use kiln_protocol::node::Stage;
 
@@ -47,14 +47,16 @@ impl NodeArguments {
     pub(crate) fn load_context(&self, command: &str, stage: Option<Stage>) -> Result<NodeContext> {
         let mut config = ClusterConfig::load(self.config.find_path()?, &self.overrides)?;
         if let Some(path) = &self.removed_from {
-            config.file = ClusterFile {
-                source_path: config.file.source_path,
+            let previous = ClusterConfig::load(path, &self.overrides)?;
+            config = ClusterConfig {
+                settings: previous.settings,
+                topology: previous.topology,
                 is_superseded: true,
-                ..ClusterConfig::load(path, &self.overrides)?.file
+                ..config
             };
         }
         let iter_candidates = || {
-            config.iter_nodes().filter(|node| {
+            config.topology.iter_nodes().filter(|node| {
                 node.kind.command() == command
                     && stage.is_none_or(|stage| node.kind == NodeKind::Worker { stage })
             })
@@ -101,12 +103,12 @@ impl NodeContext {
             .is_member()
             .then(|| self.spec.get_listen_address(Port::Main));
         let mut node = Node::start(NodeOptions {
-            member: self.config.build_member(&self.spec),
+            member: self.config.topology.build_member(&self.spec),
             listen,
             cluster: self.config.load_access()?,
         })?;
         node.register_drain_signals()?;
-        if self.config.file.is_superseded {
+        if self.config.is_superseded {
             signal_hook::low_level::raise(signal_hook::consts::SIGUSR1)?;
         }
         if self.spec.kind.is_member() {
@@ -124,6 +126,11 @@ impl NodeContext {
         Ok(node)
     }
 
+    /// Returns the node's position among the nodes that do the same work.
+    pub(crate) fn compute_share(&self) -> Share {
+        self.config.topology.compute_share(&self.spec)
+    }
+
     /// Returns the directory of the node's durable data.
     pub(crate) fn get_data_directory(&self) -> PathBuf {
         self.config.get_data_path(&self.spec.name)
@@ -131,7 +138,11 @@ impl NodeContext {
 
     /// Derives the seed of the node's simulated latencies from the cluster's seed, if it has one.
     pub(crate) fn derive_seed(&self) -> u64 {
-        let cluster_seed = self.config.file.seed.map_or_else(rand::random, u64::from);
+        let cluster_seed = self
+            .config
+            .settings
+            .seed
+            .map_or_else(rand::random, u64::from);
         xxhash_rust::xxh3::xxh3_64_with_seed(self.spec.name.as_bytes(), cluster_seed)
     }
 }
@@ -141,7 +152,7 @@ pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
     console::load_settings(config)?;
     agents::check_settings(config)?;
     speech::load_settings(config)?;
-    let mut nodes = config.list_nodes();
+    let mut nodes = config.topology.list_nodes();
     nodes.dedup_by_key(|node| node.kind);
     nodes.into_iter().try_for_each(|spec| {
         let check = match spec.kind {

@@ -17,7 +17,7 @@ pub(super) fn watch_reloads(
     let mut context = context.clone();
     let mut reload = move || -> Result<()> {
         let path = context.config.find_current_path().to_owned();
-        context.config = ClusterConfig::load(&path, &context.config.file.applied_overrides)?;
+        context.config = ClusterConfig::load(&path, &context.config.overrides)?;
         apply(&context)?;
         node.set_config_digest(ClusterConfig::load_unchecked(&path)?.compute_file_digest()?);
         Ok(())

@@ -34,14 +34,8 @@ pub(super) fn spawn_jobs(NodeContext { config, spec }: &NodeContext) -> Result<(
         Ok(guard.synchronize_accesses(&mut synchronized_day)?)
     })?;
 
-    let first_group = config
-        .file
-        .hosts
-        .iter()
-        .flat_map(|host| &host.log_groups)
-        .min();
-    if config.file.is_superseded
-        || first_group.is_none_or(|&group| spec.kind != NodeKind::Log { group })
+    let first_group = config.topology.list_log_groups().pop_first();
+    if config.is_superseded || first_group.is_none_or(|group| spec.kind != NodeKind::Log { group })
     {
         return Ok(());
     }
@@ -53,7 +47,10 @@ pub(super) fn spawn_jobs(NodeContext { config, spec }: &NodeContext) -> Result<(
 pub(super) fn record_removal(NodeContext { config, spec }: &NodeContext) -> Result<()> {
     if let NodeKind::Log { group } = spec.kind
         && let Ok(current) = ClusterConfig::load_unchecked(config.find_current_path())
-        && current.iter_nodes().all(|node| node.kind != spec.kind)
+        && current
+            .topology
+            .iter_nodes()
+            .all(|node| node.kind != spec.kind)
     {
         let archive = Archive::open(&config.load_archive_settings()?)?;
         RestoreGuard::new(archive, &config.get_data_path(""))
@@ -98,6 +95,7 @@ fn spawn_retention_job(config: ClusterConfig) -> Result<()> {
 fn create_console_probe(config: &ClusterConfig) -> impl FnMut() -> bool + use<> {
     let consoles = Vec::from_iter(
         config
+            .topology
             .iter_nodes()
             .filter(|node| node.kind == NodeKind::Console),
     );

@@ -9,7 +9,7 @@ use kiln_speech::{ModelStore, Recognizer, Settings, Synthesizer, Voice};
 use super::NodeContext;
 
 pub(super) fn load_settings(config: &ClusterConfig) -> Result<Settings> {
-    config.parse_section("speech", &config.file.speech)
+    config.parse_section("speech", &config.settings.speech)
 }
 
 fn open_store(config: &ClusterConfig) -> Result<ModelStore> {
@@ -28,7 +28,7 @@ pub(crate) fn fetch_models(config: &ClusterConfig, host_name: Option<&str>) -> R
             .any(|stage| host.workers.get(stage) > Some(&0));
         has_workers && host_name.is_none_or(|name| name == host.name)
     };
-    if config.file.has_speech_models() && config.file.hosts.iter().any(needs_models) {
+    if config.settings.has_speech_models() && config.topology.hosts.iter().any(needs_models) {
         open_store(config)?.fetch_cluster_models()?;
     }
     Ok(())

@@ -4,7 +4,7 @@ use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use anyhow::Result;
-use kiln_cluster::{ClusterConfig, Host};
+use kiln_cluster::{ClusterConfig, NodeKind};
 use kiln_models::{Profile, SimulatedModel};
 use kiln_protocol::DEFAULT_AGENT;
 use kiln_protocol::node::Stage;
@@ -22,25 +22,22 @@ pub(crate) struct Arguments {
     node: NodeArguments,
 }
 
-fn count_workers<'a>(hosts: impl Iterator<Item = &'a Host>, stage: Stage) -> u32 {
-    hosts.filter_map(|host| host.workers.get(&stage)).sum()
-}
-
 /// Divides the external system's concurrency limit among the tool workers.
 pub(crate) fn build_tool_backend(config: &ClusterConfig) -> Result<ToolBackend> {
-    let share = config.get_claims_concurrency_limit()
-        / count_workers(config.file.hosts.iter(), Stage::Tool).max(1);
+    let tool = NodeKind::Worker { stage: Stage::Tool };
+    let share = config.settings.get_claims_concurrency_limit()
+        / config.topology.count_nodes(tool, None).max(1);
     let max_in_flight =
         NonZeroU16::new(share.try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN);
     Ok(ToolBackend {
         url: config.get_claims_url()?,
-        token: config.file.claims.token.clone(),
+        token: config.settings.claims.token.clone(),
         max_in_flight,
     })
 }
 
 pub(super) fn check_settings(NodeContext { config, .. }: &NodeContext) -> Result<()> {
-    config.parse_section::<Settings>("worker", &config.file.worker)?;
+    config.parse_section::<Settings>("worker", &config.settings.worker)?;
     Profile::load(config.get_profile_path().as_deref())?;
     build_tool_backend(config).map(drop)
 }
@@ -48,26 +45,19 @@ pub(super) fn check_settings(NodeContext { config, .. }: &NodeContext) -> Result
 pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()> {
     let stage = arguments.stage;
     let context = arguments.node.load_context("worker", Some(stage))?;
-    let NodeContext { config, spec } = &context;
+    let (config, share) = (&context.config, context.compute_share());
     let settings = Settings {
-        index_in_zone: spec.index_in_zone as usize,
-        zone_worker_count: count_workers(
-            config
-                .file
-                .hosts
-                .iter()
-                .filter(|host| host.zone == spec.zone),
-            stage,
-        ) as usize,
+        index_in_zone: share.index_in_zone as usize,
+        zone_worker_count: share.zone_peer_count as usize,
         external_slot_count: match stage {
             Stage::Tool => Some(build_tool_backend(config)?.max_in_flight.get().into()),
             _ => None,
         },
         agent: matches!(stage, Stage::Reasoning | Stage::Tool)
             .then(|| application.agent.build_description(DEFAULT_AGENT)),
-        ..config.parse_section("worker", &config.file.worker)?
+        ..config.parse_section("worker", &config.settings.worker)?
     };
-    let has_speech_models = config.file.has_speech_models();
+    let has_speech_models = config.settings.has_speech_models();
     if has_speech_models && matches!(stage, Stage::Asr | Stage::Tts) {
         return speech::run_worker(&context, stage, settings);
     }

@@ -106,9 +106,9 @@ fn key_of_a_worker_cannot_read_the_call_log() {
         });
     }
 
-    let mut file = config.file.clone();
-    file.tls_directory = Some(directory.0.path().join("worker"));
-    file.hosts[0].name = "external".into();
+    let mut file = config.clone();
+    file.settings.tls_directory = Some(directory.0.path().join("worker"));
+    file.topology.hosts[0].name = "external".into();
     file.save(&config.resolve_path("worker.toml".as_ref()))
         .unwrap();
     let mut worker = directory

@@ -32,7 +32,8 @@ impl ClusterDirectory {
             overrides: overrides.iter().map(|text| text.parse().unwrap()).collect(),
             ..Default::default()
         };
-        let (file, ports) = kiln_cluster::plan_local_cluster(&options).unwrap();
+        let (file, ports) =
+            kiln_cluster::plan_local_cluster(&options, &self.get_config_path()).unwrap();
         std::fs::create_dir_all(self.0.path().join(".kiln")).unwrap();
         file.save(&self.get_config_path()).unwrap();
         ports

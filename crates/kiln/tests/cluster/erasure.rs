@@ -63,8 +63,13 @@ fn log_replicas_enforce_retention_without_a_console() {
         call_id
     });
     edit_file(&directory, |file| {
-        file.hosts.iter_mut().for_each(|host| host.console = false);
-        file.console.insert("retention_days".into(), 2.into());
+        file.topology
+            .hosts
+            .iter_mut()
+            .for_each(|host| host.console = false);
+        file.settings
+            .console
+            .insert("retention_days".into(), 2.into());
     });
     directory.read_output("cluster reload");
     let is_erased = |id| {

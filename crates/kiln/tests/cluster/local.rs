@@ -21,7 +21,7 @@ fn ports_stay_reserved_from_their_selection_until_the_cluster_stops() {
             result => break result.unwrap(),
         }
     };
-    let reservation_port = config.file.hosts[0].first_port + RESERVATION_PORT_OFFSET;
+    let reservation_port = config.topology.hosts[0].first_port + RESERVATION_PORT_OFFSET;
     let mut was_released = false;
     while start_command.try_wait().unwrap().is_none() && !was_released {
         was_released = TcpListener::bind((Ipv4Addr::LOCALHOST, reservation_port)).is_ok();

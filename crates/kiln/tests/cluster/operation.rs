@@ -1,6 +1,6 @@
 //! Changes to a running cluster, and operators' accidents.
 
-use kiln_cluster::{ClusterConfig, ClusterFile, Host};
+use kiln_cluster::{ClusterConfig, Host};
 use kiln_net::{ClusterAccess, Node, NodeOptions, read_clock};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
@@ -12,10 +12,10 @@ fn start_cluster() -> ClusterDirectory {
     directory
 }
 
-pub fn edit_file(directory: &ClusterDirectory, edit: impl FnOnce(&mut ClusterFile)) {
+pub fn edit_file(directory: &ClusterDirectory, edit: impl FnOnce(&mut ClusterConfig)) {
     let mut config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
-    edit(&mut config.file);
-    config.file.save(&config.path).unwrap();
+    edit(&mut config);
+    config.save(&config.path).unwrap();
 }
 
 pub fn read_pid(directory: &ClusterDirectory, name: &str) -> Pid {
@@ -58,7 +58,7 @@ fn reload_restarts_only_the_nodes_that_use_a_changed_secret() {
     ];
     let old_pids = names.map(|name| read_pid(&directory, name));
     edit_file(&directory, |file| {
-        file.claims.token = Some("a-new-secret".to_owned())
+        file.settings.claims.token = Some("a-new-secret".to_owned())
     });
     directory.read_output("cluster reload");
     let has_restarted = names.map(|name| !old_pids.contains(&read_pid(&directory, name)));
@@ -74,7 +74,7 @@ fn reload_restarts_only_the_nodes_that_use_a_changed_secret() {
 #[test]
 fn status_names_the_nodes_with_another_cluster_file() {
     let directory = start_cluster();
-    edit_file(&directory, |file| file.calls += 1);
+    edit_file(&directory, |file| file.settings.calls += 1);
     kill_process(read_pid(&directory, "log-z2m0-0"), Signal::HUP).unwrap();
     wait_until(|| {
         let (is_healthy, text) = read_status(&directory);
@@ -118,7 +118,8 @@ fn copied_file_with_one_unedited_host_does_not_join_the_original_cluster() {
         .unwrap();
     edit_file(&staging, |file| {
         drop(
-            file.advertise
+            file.topology
+                .advertise
                 .insert(target.name.clone(), target.address.clone()),
         )
     });
@@ -163,7 +164,7 @@ fn copied_file_with_one_unedited_host_does_not_join_the_original_cluster() {
 fn reload_raises_the_rating_without_restarting_a_controller() {
     let directory = start_cluster();
     let pid = read_pid(&directory, "controller-z1m0-0");
-    edit_file(&directory, |file| file.calls = 30);
+    edit_file(&directory, |file| file.settings.calls = 30);
     directory.read_output("cluster reload");
     wait_until(|| {
         let status: serde_json::Value =
@@ -193,8 +194,9 @@ fn gateway_grows_its_descriptor_table_before_its_first_call() {
     assert!(size.unwrap().trim().parse::<u32>().unwrap() >= 1024);
 }
 
-fn find_host<'a>(file: &'a mut ClusterFile, name: &str) -> &'a mut Host {
-    file.hosts
+fn find_host<'a>(file: &'a mut ClusterConfig, name: &str) -> &'a mut Host {
+    file.topology
+        .hosts
         .iter_mut()
         .find(|host| host.name == name)
         .unwrap()
@@ -203,6 +205,7 @@ fn find_host<'a>(file: &'a mut ClusterFile, name: &str) -> &'a mut Host {
 pub fn set_log_groups(directory: &ClusterDirectory, groups: &[u16]) {
     edit_file(directory, |file| {
         let hosts = file
+            .topology
             .hosts
             .iter_mut()
             .filter(|host| !host.log_groups.is_empty());
@@ -257,13 +260,13 @@ fn reload_drains_a_host_that_the_file_no_longer_has() {
         let mut host = find_host(file, "z0m0").clone();
         (host.name, host.gateways, host.controllers) = ("extra".to_owned(), 0, 0);
         (host.log_groups, host.console, host.claims_server) = (Vec::new(), false, false);
-        file.hosts.push(host);
+        file.topology.hosts.push(host);
     });
     directory.read_output("cluster down");
     directory.read_output("cluster up --host=extra --no-wait");
     let path = directory.0.path().join(".kiln/data/run/tts-extra-0.pid");
     wait_until(|| path.exists());
-    edit_file(&directory, |file| drop(file.hosts.pop()));
+    edit_file(&directory, |file| drop(file.topology.hosts.pop()));
     let output = directory.run_command("cluster reload --host=extra");
     if output.status.success() {
         wait_until(|| !path.exists());
@@ -395,11 +398,11 @@ fn cluster_stops_after_its_data_directory_was_edited() {
     let directory = start_cluster();
     let pid = read_pid(&directory, "controller-z0m0-0");
     edit_file(&directory, |file| {
-        file.data_directory = Some("larger".into())
+        file.settings.data_directory = Some("larger".into())
     });
     let outputs = ["reload", "restart", "down"]
         .map(|command| directory.run_command(&format!("cluster {command}")));
-    edit_file(&directory, |file| file.data_directory = None);
+    edit_file(&directory, |file| file.settings.data_directory = None);
     assert!(test_kill_process(pid).is_err(), "{outputs:?}");
     for output in &outputs[..2] {
         assert!(

@@ -108,14 +108,14 @@ fn log_group_that_is_dropped_without_a_drain_is_reported() {
     let supervisor = kiln_cluster::find_supervisor(&config, None).unwrap();
     let mut set_groups = |groups: &[u16]| {
         for host in config
-            .file
+            .topology
             .hosts
             .iter_mut()
             .filter(|host| !host.log_groups.is_empty())
         {
             host.log_groups = groups.to_vec();
         }
-        config.file.save(&config.path).unwrap();
+        config.save(&config.path).unwrap();
     };
     for groups in [&[0, 1, 2][..], &[0, 1]] {
         set_groups(groups);
@@ -190,19 +190,18 @@ fn log_replicas_keep_a_revocation_that_only_they_have_seen() {
     directory.read_output("cluster up --calls=4");
     let mut config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
     config
-        .file
+        .topology
         .hosts
         .iter_mut()
         .for_each(|host| host.console = false);
-    config.file.save(&config.path).unwrap();
+    config.save(&config.path).unwrap();
     // The commands run as on another host, which has its own data directory.
-    config.file.data_directory = Some("other".into());
+    config.settings.data_directory = Some("other".into());
     config
-        .file
+        .settings
         .archive
         .insert("directory".into(), "data/archive".into());
     config
-        .file
         .save(&config.resolve_path("other.toml".as_ref()))
         .unwrap();
     let run_operators = |arguments| {
@@ -439,6 +438,6 @@ fn no_node_is_restarted_onto_a_missing_or_different_archive() {
     };
     run_script(&directory, "mv shared/kiln-archive .");
     assert_refused("is not mounted");
-    crate::operation::edit_file(&directory, |file| file.archive.clear());
+    crate::operation::edit_file(&directory, |file| file.settings.archive.clear());
     assert_refused("another archive");
 }

@@ -43,7 +43,7 @@ impl TestCluster {
         let has_action = |action| faults.iter().any(|fault| fault.action == action);
         let mut disks = BTreeMap::new();
         let local = LocalCluster::start_with(options, |config| {
-            let nodes = config.list_nodes();
+            let nodes = config.topology.list_nodes();
             let claims_server = nodes
                 .iter()
                 .find(|node| node.kind == NodeKind::ClaimsServer)
@@ -56,7 +56,7 @@ impl TestCluster {
                     let address =
                         proxy.add_route(None, name, node.get_listen_address(Port::Main))?;
                     config
-                        .file
+                        .topology
                         .advertise
                         .insert(name.clone(), address.to_string());
                 }
