@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiln_claims::{HeardReply, Question, classify_reply};
 use kiln_protocol::{Epoch, UNKNOWN_WORD, prefetch_bytes};
 
-use super::{HeardFrame, MAX_FRAME_SPACING};
+use super::{HeardFrame, MAX_FRAME_SPACING, Request};
 use crate::FRAME_DURATION;
 use crate::timeline::{CallEvent, Timeline};
 
@@ -149,9 +149,9 @@ impl Listener {
         self.reply.question
     }
 
-    /// Returns whether the words since the last [`Self::take_reply`] invite the use of the keypad.
-    pub fn has_keypad_invitation(&self) -> bool {
-        ends_in_key_request(&self.text) || self.text.contains("keypad")
+    /// Returns what the words since the last [`Self::take_reply`] ask for.
+    pub fn classify_request(&self) -> Request {
+        Request::classify(&self.text)
     }
 
     pub fn is_prompted(&self) -> bool {
@@ -173,16 +173,9 @@ impl Listener {
 
 fn interpret_reply(text: &str) -> HeardReply {
     let mut reply = classify_reply(text);
-    if ends_in_key_request(text) {
+    let request = Request::classify(text);
+    if request.is_imperative || request.is_deferral {
         reply.question = Some(Question::Approval);
     }
     reply
-}
-
-/// Recognizes "To approve, press 1.", even if the line has cut off the last word.
-fn ends_in_key_request(text: &str) -> bool {
-    text.split_whitespace()
-        .rev()
-        .take(2)
-        .any(|word| word == "press")
 }

@@ -4,6 +4,7 @@ mod listener;
 mod meter;
 mod persona;
 mod prediction;
+mod request;
 mod speaker;
 
 use std::time::Duration;
@@ -15,6 +16,7 @@ use self::listener::Listener;
 pub(crate) use self::meter::{TurnMeasurement, TurnMeter};
 pub(crate) use self::persona::{Persona, PersonaSettings, ReplyLengths};
 pub(crate) use self::prediction::Prediction;
+pub(crate) use self::request::{AnswerForm, Request};
 pub(crate) use self::speaker::{Speaker, SpeakerFrame};
 use crate::FRAME_DURATION;
 use crate::speech::{TurnKind, Utterance, Word};
@@ -87,7 +89,7 @@ pub(crate) struct TurnContext {
     /// Audio heard since the caller's last turn, excluding fixed prompts.
     pub reply_duration: Duration,
     pub is_barge_in: bool,
-    pub has_keypad_invitation: bool,
+    pub request: Request,
 }
 
 /// Decides what a caller says.
@@ -303,7 +305,7 @@ impl<B: Behavior> Caller<B> {
     }
 
     fn start_turn(&mut self, time: Duration, is_barge_in: bool) -> Result<StartedTurn, EndReason> {
-        let has_keypad_invitation = self.listener.has_keypad_invitation();
+        let request = self.listener.classify_request();
         let reply_duration = FRAME_DURATION * self.listener.reply_frame_count;
         let reply = self.take_reply();
         if reply.is_call_ending {
@@ -317,7 +319,7 @@ impl<B: Behavior> Caller<B> {
             reply,
             reply_duration,
             is_barge_in,
-            has_keypad_invitation,
+            request,
         };
         let TurnPlan {
             utterance,
@@ -377,7 +379,7 @@ impl<B: Behavior> Caller<B> {
 
     /// Returns what it means if the agent ends the call now.
     pub fn classify_disconnection(&self) -> EndReason {
-        if self.last_turn_kind == Some(TurnKind::Goodbye) {
+        if let Some(TurnKind::Goodbye | TurnKind::Deferral) = self.last_turn_kind {
             EndReason::Completed
         } else {
             EndReason::Dropped

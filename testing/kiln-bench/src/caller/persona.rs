@@ -9,7 +9,7 @@ use kiln_claims::{HeardReply, PayoutStatement, Question};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{Behavior, Reaction, TurnContext, TurnPlan};
+use super::{AnswerForm, Behavior, Reaction, TurnContext, TurnPlan};
 use crate::random::{convert_ms, derive_rng, draw_ms, draw_poisson_gap};
 use crate::speech::{Composer, TurnKind, Utterance};
 
@@ -94,6 +94,8 @@ struct CallProgress {
     payout_request_count: u32,
     last_turn_kind: Option<TurnKind>,
     has_approved: bool,
+    /// The amount of the last offer that the caller has heard.
+    offer_amount: Option<u64>,
     /// The response to the next offer, or to the one that the caller is thinking about.
     offer_response: OfferResponse,
 }
@@ -155,6 +157,12 @@ impl Persona {
             }
             Some(Question::StillThere) if context.reply_duration.is_zero() => repeated_kind,
             Some(Question::AnythingElse) => None,
+            Some(Question::Approval) if context.request.is_deferral => {
+                Some(match is_payout_required && call.has_approved {
+                    true => TurnKind::Deferral,
+                    false => TurnKind::Refusal,
+                })
+            }
             Some(Question::Approval)
                 if context.reply.offer_amount.is_none() && !call.has_approved =>
             {
@@ -213,6 +221,25 @@ impl Persona {
             draw if draw < digit_probability + self.settings.lookup_probability => TurnKind::Lookup,
             _ => TurnKind::Detail,
         }
+    }
+
+    fn compose_utterance(&self, kind: TurnKind, form: AnswerForm, rng: &mut SmallRng) -> Utterance {
+        let PersonaSettings {
+            composer,
+            policy_number,
+            ..
+        } = &self.settings;
+        let keys = match (kind, form, self.call.offer_amount) {
+            (TurnKind::Approval, AnswerForm::Amount, Some(amount)) if rng.random() => {
+                return composer.compose_amount(amount, rng);
+            }
+            (TurnKind::Approval, AnswerForm::Amount, Some(amount)) => amount.to_string(),
+            (TurnKind::Approval, AnswerForm::KeyedAmount, Some(amount)) => format!("{amount}#"),
+            (TurnKind::Approval | TurnKind::Deferral, AnswerForm::Keys, _) => "1".to_owned(),
+            (TurnKind::PolicyNumber, AnswerForm::Keys, _) => format!("{policy_number:010}"),
+            _ => return composer.compose_turn(kind, *policy_number, rng),
+        };
+        composer.compose_key_presses(kind, &keys, rng)
     }
 
     fn draw_reaction(&self, time: Duration, utterance: &Utterance, rng: &mut SmallRng) -> Reaction {
@@ -278,6 +305,7 @@ impl Behavior for Persona {
     }
 
     fn handle_reply(&mut self, reply: &HeardReply) {
+        self.call.offer_amount = reply.offer_amount.or(self.call.offer_amount);
         match (reply.payout, self.payout_state) {
             (Some(PayoutStatement::Paid), _) => self.payout_state = PayoutState::Paid,
             (Some(PayoutStatement::Unknown), PayoutState::Outstanding) => {
@@ -310,20 +338,12 @@ impl Behavior for Persona {
         let kind = self
             .choose_answer(context)
             .unwrap_or_else(|| self.choose_next_topic(context.time, &mut rng));
-        let PersonaSettings {
-            composer,
-            policy_number,
-            ..
-        } = &self.settings;
-        let utterance = context
-            .has_keypad_invitation
-            .then(|| composer.compose_key_presses(kind, *policy_number, &mut rng))
-            .flatten()
-            .unwrap_or_else(|| composer.compose_turn(kind, *policy_number, &mut rng));
+        let utterance = self.compose_utterance(kind, context.request.form, &mut rng);
         match utterance.kind {
             TurnKind::PolicyNumber => self.call.has_given_policy = true,
             TurnKind::Loss => self.call.has_described_loss = true,
             TurnKind::Approval => self.call.has_approved = true,
+            TurnKind::Deferral => self.payout_state = PayoutState::Unconfirmed,
             TurnKind::WithdrawnApproval => self.payout_state = PayoutState::NotRequired,
             _ => {}
         }

@@ -97,6 +97,7 @@ impl Composer {
                     kind = TurnKind::WithdrawnApproval;
                 }
             }
+            TurnKind::Deferral => draft.push_any_sentence(phrases::DEFERRALS),
             TurnKind::Refusal => draft.push_any_sentence(phrases::REFUSALS),
             TurnKind::Evasion => draft.push_any_sentence(phrases::EVASIONS),
             TurnKind::Presence => draft.push_any_sentence(phrases::PRESENCE_ANSWERS),
@@ -111,38 +112,31 @@ impl Composer {
         }
     }
 
-    /// Draws a turn of `kind` on the keypad, or returns `None` if keys cannot express it.
-    pub fn compose_key_presses(
-        &self,
-        mut kind: TurnKind,
-        policy_number: u64,
-        rng: &mut SmallRng,
-    ) -> Option<Utterance> {
-        let keys = match kind {
-            TurnKind::Approval => "1".to_owned(),
-            TurnKind::PolicyNumber => format!("{policy_number:010}"),
-            _ => return None,
-        };
+    /// Draws the presses of `keys`. An approval may come back as [`TurnKind::WithdrawnApproval`].
+    pub fn compose_key_presses(&self, kind: TurnKind, keys: &str, rng: &mut SmallRng) -> Utterance {
         let words = keys
             .bytes()
             .map(|key| Word::from_key(key, rng.random_range(KEY_PAUSE_FRAMES)))
             .collect();
-        let has_correction = rng.random_bool(self.caller_type.self_correction_probability);
-        let mut draft = Draft {
+        let draft = Draft {
             composer: self,
             rng,
             words,
         };
-        if kind == TurnKind::Approval && has_correction {
-            draft.start_correction();
-            draft.push_any_sentence(phrases::WITHDRAWALS);
-            kind = TurnKind::WithdrawnApproval;
-        }
-        draft.set_boundary(Boundary::TurnEnd, 0);
-        Some(Utterance {
-            kind,
-            words: draft.words,
-        })
+        draft.finish_answer(kind)
+    }
+
+    /// Draws an approval that says `amount`. It may come back as [`TurnKind::WithdrawnApproval`].
+    pub fn compose_amount(&self, amount: u64, rng: &mut SmallRng) -> Utterance {
+        let phrase = choose_phrase(phrases::AMOUNT_APPROVALS, rng)
+            .replace('#', &phrases::spell_number(amount));
+        let mut draft = Draft {
+            composer: self,
+            rng,
+            words: Vec::new(),
+        };
+        draft.push_phrase(&phrase, self.caller_type.pause_probability);
+        draft.finish_answer(TurnKind::Approval)
     }
 
     /// Draws thanks or another "yes".
@@ -187,6 +181,21 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
+    /// Ends a turn of `kind`, with a withdrawal if it is an approval that the caller corrects.
+    fn finish_answer(mut self, mut kind: TurnKind) -> Utterance {
+        let probability = self.composer.caller_type.self_correction_probability;
+        if kind == TurnKind::Approval && self.rng.random_bool(probability) {
+            self.start_correction();
+            self.push_any_sentence(phrases::WITHDRAWALS);
+            kind = TurnKind::WithdrawnApproval;
+        }
+        self.set_boundary(Boundary::TurnEnd, 0);
+        Utterance {
+            kind,
+            words: self.words,
+        }
+    }
+
     /// Appends detail sentences, then one of `key_sentences` if there are any.
     fn push_free_speech(&mut self, key_sentences: &[&'static str], has_correction: bool) {
         let word_count = draw_turn_length(&self.composer.caller_type, self.rng);

@@ -33,6 +33,8 @@ pub enum TurnKind {
     Approval,
     /// Approves the offer, then withdraws the approval.
     WithdrawnApproval,
+    /// Agrees that the approved payout is sent after the call.
+    Deferral,
     /// Declines the offer.
     Refusal,
     /// Answers the offer with a question or a refusal that contains an affirmative word.

@@ -111,6 +111,9 @@ pub(crate) const APPROVALS: &[&str] = &[
     "yes go ahead",
     "yes please pay it",
 ];
+/// `#` stands for the amount.
+pub(crate) const AMOUNT_APPROVALS: &[&str] = &["#", "# pounds", "yes # pounds"];
+pub(crate) const DEFERRALS: &[&str] = &["yes", "yes please", "yes go ahead"];
 pub(crate) const WITHDRAWALS: &[&str] = &["wait not that account", "no wait don't pay that"];
 pub(crate) const REFUSALS: &[&str] = &["no not yet", "no not today"];
 /// Questions and refusals. Each contains an affirmative word, and none approves.
@@ -174,6 +177,30 @@ const CONFUSIONS: &[(&str, &str)] = &[
     ("four", "for"),
 ];
 
+/// Returns `number` in British English words.
+pub(crate) fn spell_number(number: u64) -> String {
+    const TEENS: &str =
+        "ten eleven twelve thirteen fourteen fifteen sixteen seventeen eighteen nineteen";
+    const TENS: &str = "twenty thirty forty fifty sixty seventy eighty ninety";
+    let get_word = |list: &'static str, index| list.split(' ').nth(index as usize).unwrap_or("");
+    let (start, remainder) = match number {
+        0..10 => (DIGITS[number as usize].to_owned(), 0),
+        10..20 => (get_word(TEENS, number - 10).to_owned(), 0),
+        20..100 => (get_word(TENS, number / 10 - 2).to_owned(), number % 10),
+        100..1000 => (spell_number(number / 100) + " hundred", number % 100),
+        1000..1_000_000 => (spell_number(number / 1000) + " thousand", number % 1000),
+        _ => (
+            spell_number(number / 1_000_000) + " million",
+            number % 1_000_000,
+        ),
+    };
+    match remainder {
+        0 => start,
+        ..100 if number > 100 => format!("{start} and {}", spell_number(remainder)),
+        _ => format!("{start} {}", spell_number(remainder)),
+    }
+}
+
 /// Returns a mishearing that differs from `word`.
 pub(crate) fn get_mishearing(word: &str) -> String {
     match (
@@ -191,6 +218,19 @@ mod tests {
     use kiln_claims::{Intent, classify_utterance};
 
     use super::*;
+
+    #[test]
+    fn spelled_number_is_read_back() {
+        assert_eq!(spell_number(2415), "two thousand four hundred and fifteen");
+        for number in (0..1200).chain((1200..3_000_000).step_by(9973)) {
+            let words = kiln_agent::spoken::split_words(&spell_number(number));
+            let numbers = kiln_agent::spoken::find_numbers(&words);
+            assert_eq!(
+                Vec::from_iter(numbers.iter().map(|found| found.value)),
+                [number]
+            );
+        }
+    }
 
     #[test]
     fn every_phrase_has_the_expected_intent() {
