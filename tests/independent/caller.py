@@ -1,6 +1,7 @@
 """A caller's behaviour in one call. It depends only on the audio that arrives."""
 
 import random
+import re
 from collections.abc import Callable, Iterator
 
 from history import Call, PlayedFrame, SentFrame, SpokenWord, read_clock_us
@@ -30,6 +31,7 @@ PHRASES = {
 }
 # A partial transcript may invert the answer to an offer.
 INVERSE_MISHEARINGS = {"no": "yes", "wait": "yes", "yes": "no"}
+KEY_REQUEST, AMOUNT_REQUEST, KEYED_AMOUNT_REQUEST = "press 1.", "the amount.", "press hash."
 DEAD_AIR_FRAME_COUNT = 600
 KEY_FRAME_COUNT = 10
 # Each call draws one range. Words last from 80 ms, below any loss that Kiln might ignore.
@@ -61,6 +63,8 @@ class Caller:
         self.heard_frame_count = 0
         self.silent_frame_count = 0
         self.intent = "policy"
+        # The amount of the last offer that has played.
+        self.amount = 0
         # Replaces the caller's behaviour while the call is on hold.
         self.encode_hold_frame: Callable[[], bytes] | None = None
         self.frames = self.generate_call()
@@ -93,6 +97,8 @@ class Caller:
         self.heard_frame_count += 1
         if word.position == word.length - 1:
             self.heard_words.append(word.text.lower())
+            if match := re.fullmatch(r"offer is (\d+)", " ".join(self.heard_words[-3:])):
+                self.amount = int(match[1])
 
     def generate_call(self) -> Iterator[bytes]:
         while True:
@@ -121,7 +127,7 @@ class Caller:
         reaction_frame_count = self.rng.randint(10, 260)
         response_frame_count = None
         while self.silent_frame_count < DEAD_AIR_FRAME_COUNT:
-            if not (self.is_key_invited() or "".join(self.heard_words[-1:]).endswith("?")):
+            if not (self.get_request_ending() or "".join(self.heard_words[-1:]).endswith("?")):
                 response_frame_count = None
             elif response_frame_count is None:
                 response_frame_count = self.draw_response_delay()
@@ -138,11 +144,13 @@ class Caller:
             self.silent_frame_count += 1
             yield encode_silence()
 
-    def is_key_invited(self) -> bool:
-        return self.heard_words[-2:] == ["press", "1."]
+    def get_request_ending(self) -> str:
+        """Return the last words if they ask for consent without a question mark."""
+        ending = " ".join(self.heard_words[-2:])
+        return ending if ending in (KEY_REQUEST, AMOUNT_REQUEST, KEYED_AMOUNT_REQUEST) else ""
 
     def draw_response_delay(self) -> int:
-        is_offer = self.heard_words[-1] == "approve?"
+        is_offer = self.heard_words[-1] in ("approve?", "amount.")
         ranges = OFFER_RESPONSE_FRAME_RANGES if is_offer else RESPONSE_FRAME_RANGES
         return self.rng.randint(*self.rng.choices(list(ranges), list(ranges.values()))[0])
 
@@ -163,11 +171,18 @@ class Caller:
         return self.intent
 
     def generate_turn(self, intent: str) -> Iterator[bytes]:
+        ending = self.get_request_ending()
         if self.uses_keypad and intent == "policy":
             keys = self.call.policy_number + self.rng.choice(["", "#"])
             yield from self.generate_keys(intent, keys)
-        elif intent == "approval" and self.is_key_invited():
+        elif intent == "approval" and ending == KEY_REQUEST:
             yield from self.generate_keys(intent, "1")
+        elif intent == "approval" and ending == KEYED_AMOUNT_REQUEST:
+            yield from self.generate_keys(intent, f"{self.amount}#")
+        elif intent == "approval" and ending == AMOUNT_REQUEST and self.uses_keypad:
+            yield from self.generate_keys(intent, str(self.amount))
+        elif intent == "approval" and ending == AMOUNT_REQUEST:
+            yield from self.generate_words(intent, spell_amount(self.amount))
         elif self.uses_keypad and intent == "objection":
             yield from self.generate_keys(intent, "9")
         else:
@@ -175,11 +190,11 @@ class Caller:
         self.heard_words.clear()
         self.heard_frame_count = self.silent_frame_count = 0
 
-    def generate_words(self, intent: str) -> Iterator[bytes]:
+    def generate_words(self, intent: str, phrase: str = "") -> Iterator[bytes]:
         if intent == "policy":
             words = [DIGITS[int(digit)] for digit in self.call.policy_number]
         else:
-            words = self.rng.choice(PHRASES[intent]).split()
+            words = (phrase or self.rng.choice(PHRASES[intent])).split()
         for index, text in enumerate(words):
             is_last = index == len(words) - 1
             protects_pause = not is_last and (intent == "policy" or text in FUNCTION_WORDS)
@@ -201,7 +216,7 @@ class Caller:
     def generate_keys(self, intent: str, keys: str) -> Iterator[bytes]:
         for index, key in enumerate(keys):
             is_last = index == len(keys) - 1
-            protects_pause = keys[index + 1 : index + 2].isdigit()
+            protects_pause = intent == "policy" and keys[index + 1 : index + 2].isdigit()
             frames = (len(self.call.sent), len(self.call.sent) + KEY_FRAME_COUNT)
             self.call.words.append(
                 SpokenWord(key, *frames, intent, index == 0, is_last, protects_pause, is_typed=True)
@@ -214,6 +229,13 @@ class Caller:
     def generate_pause(self) -> Iterator[bytes]:
         if self.rng.random() < 0.15:
             yield from generate_silence(self.rng.choice([15, 25, 40, 60, 90, 180]))
+
+
+def spell_amount(amount: int) -> str:
+    """Spell an offer of the stand-in, which is a multiple of 100 below 10,000."""
+    counts = {"thousand": amount // 1000, "hundred": amount // 100 % 10}
+    words = [f"{DIGITS[count]} {unit}" for unit, count in counts.items() if count]
+    return " ".join([*words, "pounds"])
 
 
 def generate_silence(frame_count: int) -> Iterator[bytes]:

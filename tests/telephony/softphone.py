@@ -35,6 +35,7 @@ ANSWERS = {
     "What happened?": "A pipe burst and [pause 800ms] flooded [heard floated] my kitchen.",
     "anything else?": "Can I get a payout [heard layout] today [heard toady]?",
     "approve?": "Yes, I approve [heard improve].",
+    "key the amount.": "Four thousand three hundred pounds.",
 }
 GOODBYE = "Thank you, goodbye."
 CALL_TIMEOUT_SECONDS = 180
@@ -102,7 +103,7 @@ class Phone:
             assert time.monotonic() < deadline, (heard_text, self.turns)
             if self.has_ended():
                 assert is_satisfied(), (heard_text, self.turns)
-            elif heard_text.endswith("?") and heard_text != self.answered_text:
+            elif heard_text.endswith(("?", *ANSWERS)) and heard_text != self.answered_text:
                 self.answered_text = heard_text
                 self.say_turn(self.choose_answer(heard_text))
             time.sleep(0.3)
