@@ -2,6 +2,7 @@
 
 mod input;
 mod outage_probe;
+mod standby;
 
 use std::io::ErrorKind;
 use std::net::Ipv4Addr;
@@ -16,8 +17,9 @@ use tokio::sync::mpsc;
 
 use self::input::CarrierInput;
 use self::outage_probe::OutageProbe;
+use self::standby::{Schedule, ThreadUsage, run_with_standbys};
 use crate::gateway::Gateway;
-use crate::leg::{Command, LegId};
+use crate::leg::{Command, LegId, LegOutcome};
 use crate::rtp::PortPool;
 use crate::signalling::Signalling;
 use crate::{Listeners, Settings};
@@ -35,6 +37,13 @@ pub(crate) struct Driver {
     commands: mpsc::Receiver<(LegId, Command)>,
     input: CarrierInput,
     outage_probe: OutageProbe,
+    next_status_at: Timestamp,
+    /// How signalling has refused new calls since the previous iteration.
+    refusal: Option<LegOutcome>,
+    loop_meter: LoopMeter,
+    cpu_sampler: CpuSampler,
+    /// The previous iteration left no call, so the next one runs on the primary thread and waits for input.
+    is_idle: bool,
 }
 
 impl Driver {
@@ -49,6 +58,16 @@ impl Driver {
         let rtp_ip = (listeners.sip).map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
         let mut ports = PortPool::new(rtp_ip, &settings.sip);
         if listeners.sip.is_some() {
+            if settings.sip.packet_ring
+                && let Err(error) = ports.enable_ring()
+            {
+                tracing::info!("sip.packet_ring is unavailable, so RTP takes more CPU: {error:#}");
+            }
+            if settings.sip.raw_socket
+                && let Err(error) = ports.enable_raw_socket(settings.sip.public_ip)
+            {
+                tracing::info!("sip.raw_socket is unavailable, so RTP takes more CPU: {error}");
+            }
             ports.open_spare_ports(read_clock(), node.registry());
         }
         Self {
@@ -58,82 +77,107 @@ impl Driver {
             commands,
             input: CarrierInput::new(ports),
             outage_probe: OutageProbe::default(),
+            next_status_at: Timestamp::ZERO,
+            refusal: None,
+            loop_meter: LoopMeter::new(read_clock()),
+            cpu_sampler: CpuSampler::default(),
+            is_idle: true,
         }
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        let mut next_status_at = Timestamp::ZERO;
-        let (mut commands, mut refusal) = (Vec::new(), None);
-        let mut loop_meter = LoopMeter::new(read_clock());
-        let mut cpu_sampler = CpuSampler::default();
-        while !self.gateway.is_drained(read_clock()) {
-            if self.gateway.call_count() == 0 && self.commands.is_empty() {
-                self.node
-                    .poll(next_status_at.min(self.gateway.ingest().poll_timeout()))?;
-            }
-            commands.extend(
-                std::iter::from_fn(|| self.commands.try_recv().ok())
-                    .take(MAX_COMMANDS_PER_ITERATION),
-            );
-            let polled_at = read_clock();
-            self.node.poll(polled_at)?;
-            let now = read_clock();
-            if self.node.is_draining() {
-                self.gateway.start_draining(now);
-            }
-            while let Some(event) = self.node.next_event() {
-                self.handle_node_event(now, event);
-            }
-            self.gateway.start_iteration(polled_at, &read_clock);
-            self.signalling.link.set_cut_off(self.gateway.is_cut_off());
-            self.input
-                .read_sockets(now, &mut self.gateway, &mut self.node);
-            for (leg_id, command) in commands.drain(..) {
-                self.input.release_ports(now, &mut self.gateway);
-                self.handle_command(now, leg_id, command);
-            }
-            self.gateway.finish_iteration(&read_clock);
-            while let Some(invitation) = self.gateway.poll_invitation() {
-                self.signalling.adopt_call(invitation);
-            }
-            let previous_refusal = std::mem::replace(&mut refusal, self.gateway.find_refusal());
-            let refused_callers = self.signalling.link.set_refusing(refusal.is_some());
-            if let Some(outcome) = previous_refusal {
-                for caller_number in refused_callers {
-                    self.gateway.record_refusal(outcome, &caller_number);
-                }
-            }
-            if now >= next_status_at {
-                next_status_at = now + STATUS_INTERVAL;
-                self.signalling
-                    .link
-                    .set_capacity(self.gateway.has_capacity());
-                if let Some(is_allowed) = self.gateway.ingest().client.allows_masked_tokens() {
-                    self.signalling.link.set_token_masking(is_allowed);
-                }
-                self.node.publish_status(self.gateway.build_status());
-                let needs_probe = self.gateway.needs_outage_probe();
-                if self.outage_probe.poll_outage(&mut self.node, needs_probe) {
-                    self.gateway.record_connectivity(now);
-                }
-            }
-            self.gateway.ingest().flush(&mut self.node, polled_at);
-            let ended_at = read_clock();
-            loop_meter.record_wait(self.node.take_wait_duration());
-            if let Some(sample) = loop_meter.finish_pass(ended_at, kiln_net::read_thread_cpu_time) {
-                cpu_sampler.set_members(self.node.member(), self.node.members());
-                self.gateway
-                    .record_cpu_sample(sample, cpu_sampler.poll_sample(ended_at));
-            }
-            if self.commands.is_empty() && self.input.ready_sockets.is_empty() {
-                let sleep_duration = now + TICK - ended_at;
-                std::thread::sleep(sleep_duration);
-                loop_meter.record_wait(sleep_duration);
-            }
-        }
+        run_with_standbys(std::thread::sleep, |usage| self.run_iteration(usage))?;
         drop((self.gateway, self.commands));
         self.signalling.shut_down();
         Ok(())
+    }
+
+    fn run_iteration(&mut self, usage: ThreadUsage) -> anyhow::Result<Schedule> {
+        if self.gateway.is_drained(read_clock()) {
+            return Ok(Schedule::Finished);
+        }
+        if self.is_idle && self.commands.is_empty() {
+            let deadline = (self.next_status_at).min(self.gateway.ingest().poll_timeout());
+            self.node.poll(deadline)?;
+        }
+        let commands = Vec::from_iter(
+            std::iter::from_fn(|| self.commands.try_recv().ok()).take(MAX_COMMANDS_PER_ITERATION),
+        );
+        let polled_at = read_clock();
+        self.node.poll(polled_at)?;
+        let now = read_clock();
+        if self.node.is_draining() {
+            self.gateway.start_draining(now);
+        }
+        while let Some(event) = self.node.next_event() {
+            self.handle_node_event(now, event);
+        }
+        self.gateway.start_iteration(polled_at, &read_clock);
+        self.signalling.link.set_cut_off(self.gateway.is_cut_off());
+        self.input
+            .read_sockets(now, &mut self.gateway, &mut self.node);
+        for (leg_id, command) in commands {
+            self.input.release_ports(now, &mut self.gateway);
+            self.handle_command(now, leg_id, command);
+        }
+        self.gateway.finish_iteration(&read_clock);
+        while let Some(invitation) = self.gateway.poll_invitation() {
+            self.signalling.adopt_call(invitation);
+        }
+        self.update_refusal();
+        if now >= self.next_status_at {
+            self.next_status_at = now + STATUS_INTERVAL;
+            self.publish_status(now, usage);
+        }
+        self.gateway.ingest().flush(&mut self.node, polled_at);
+        let ended_at = read_clock();
+        self.record_load(ended_at, usage);
+        let has_input = !self.commands.is_empty() || !self.input.ready_sockets.is_empty();
+        let due_at = if has_input { ended_at } else { now + TICK };
+        self.loop_meter.record_wait(due_at - ended_at);
+        self.is_idle = self.gateway.call_count() == 0;
+        Ok(match self.is_idle {
+            true => Schedule::Idle(due_at),
+            false => Schedule::At(due_at),
+        })
+    }
+
+    fn update_refusal(&mut self) {
+        let previous_refusal = std::mem::replace(&mut self.refusal, self.gateway.find_refusal());
+        let refused_callers = self.signalling.link.set_refusing(self.refusal.is_some());
+        if let Some(outcome) = previous_refusal {
+            for caller_number in refused_callers {
+                self.gateway.record_refusal(outcome, &caller_number);
+            }
+        }
+    }
+
+    fn publish_status(&mut self, now: Timestamp, usage: ThreadUsage) {
+        let link = &self.signalling.link;
+        link.set_capacity(self.gateway.has_capacity());
+        if let Some(is_allowed) = self.gateway.ingest().client.allows_masked_tokens() {
+            link.set_token_masking(is_allowed);
+        }
+        let mut status = self.gateway.build_status();
+        let counters = [
+            ("standby_iterations", usage.standby_iteration_count),
+            ("rtp_packets_received", self.input.packet_count),
+            ("rtp_ring_packets", self.input.ring_packet_count),
+        ];
+        (status.counters).extend(counters.map(|(name, count)| (name.to_owned(), count)));
+        self.node.publish_status(status);
+        let needs_probe = self.gateway.needs_outage_probe();
+        if self.outage_probe.poll_outage(&mut self.node, needs_probe) {
+            self.gateway.record_connectivity(now);
+        }
+    }
+
+    fn record_load(&mut self, now: Timestamp, usage: ThreadUsage) {
+        self.loop_meter.record_wait(self.node.take_wait_duration());
+        if let Some(sample) = self.loop_meter.finish_pass(now, || usage.cpu_time) {
+            (self.cpu_sampler).set_members(self.node.member(), self.node.members());
+            (self.gateway).record_cpu_sample(sample, self.cpu_sampler.poll_sample(now));
+        }
     }
 
     fn handle_node_event(&mut self, now: Timestamp, event: Event) {

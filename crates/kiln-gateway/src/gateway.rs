@@ -1,7 +1,7 @@
 //! The sans-IO core: it routes packets, signalling commands and ingest events to the calls.
 
 use std::net::SocketAddr;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiln_client::{ClientDriver, ClientEvent, ClientSettings, Invitation};
@@ -176,7 +176,7 @@ impl Gateway {
         now: Timestamp,
         unix_ms: u64,
         index: usize,
-        port: Rc<dyn RtpPort>,
+        port: Arc<dyn RtpPort>,
         parameters: RtpParameters,
     ) {
         let seed = self.rng.random();

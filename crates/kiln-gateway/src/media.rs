@@ -1,6 +1,6 @@
 //! A call's media path, in either carrier protocol.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
 
@@ -22,7 +22,7 @@ pub enum MediaEnd {
 }
 
 /// A call's pair of UDP ports.
-pub trait RtpPort {
+pub trait RtpPort: Send + Sync {
     /// Sends `datagram`. A failure is a lost packet.
     fn send_datagram(&self, datagram: Datagram);
 
@@ -33,7 +33,7 @@ pub trait RtpPort {
 }
 
 /// A non-blocking WebSocket.
-pub trait StreamSocket {
+pub trait StreamSocket: Send {
     /// Passes the text messages that have arrived to `handle_message`, until it fails. Returns whether
     /// more may be waiting. With `must_exhaust`, an end of stream that came with data is found too.
     fn read_texts(
@@ -52,7 +52,7 @@ pub trait StreamSocket {
 pub(crate) enum Media {
     None,
     Twilio(Box<TwilioStream<dyn StreamSocket>>),
-    Rtp(Box<RtpSession>, Rc<dyn RtpPort>),
+    Rtp(Box<RtpSession>, Arc<dyn RtpPort>),
 }
 
 impl Media {
@@ -65,7 +65,7 @@ impl Media {
             ),
             Self::Rtp(session, port) => {
                 prefetch_bytes(&**session, size_of::<RtpSession>());
-                prefetch_bytes(Rc::as_ptr(port).cast::<u8>(), size_of_val(&**port));
+                prefetch_bytes(Arc::as_ptr(port).cast::<u8>(), size_of_val(&**port));
             }
         }
     }

@@ -92,6 +92,10 @@ pub struct SipSettings {
     /// Sends no RTP while the agent is silent, which saves gateway CPU (`journal/rtp-ports.md`). It is
     /// off because some carriers then stop sending or hang up. Turn it on for one that is known not to.
     pub suppress_silence: bool,
+    /// Receives RTP through one ring instead of each call's socket, if the gateway has `CAP_BPF`.
+    pub packet_ring: bool,
+    /// Sends RTP through one raw socket instead of each call's socket, if the gateway has `CAP_NET_RAW`.
+    pub raw_socket: bool,
     /// Refuses calls that do not offer SRTP.
     pub require_srtp: bool,
     /// The SIP URI that transfers refer to.
@@ -123,6 +127,8 @@ impl Default for SipSettings {
             public_ip: None,
             rtp_ports: [10_000, 19_999],
             suppress_silence: false,
+            packet_ring: true,
+            raw_socket: true,
             require_srtp: false,
             transfer_to: None,
             tls: None,

@@ -17,9 +17,11 @@ pub(super) struct CarrierInput {
     pub ports: PortPool,
     /// Each socket with input, and whether a short read may leave some, such as its end of stream.
     pub ready_sockets: Vec<(Token, bool)>,
-    /// Each unhandled RTP packet's call index, source and range in `packet_bytes`.
-    packets: Vec<(Option<usize>, SocketAddr, Range<usize>)>,
-    packet_bytes: Vec<u8>,
+    /// The datagrams that the RTP and RTCP ports have delivered.
+    pub packet_count: u64,
+    /// Those of `packet_count` that came through the ring.
+    pub ring_packet_count: u64,
+    batch: PacketBatch,
 }
 
 impl CarrierInput {
@@ -27,8 +29,9 @@ impl CarrierInput {
         Self {
             ports,
             ready_sockets: Vec::new(),
-            packets: Vec::new(),
-            packet_bytes: Vec::new(),
+            packet_count: 0,
+            ring_packet_count: 0,
+            batch: PacketBatch::default(),
         }
     }
 
@@ -39,9 +42,15 @@ impl CarrierInput {
         }
     }
 
-    /// Reads the ready sockets in turn. Those that still have input stay in `ready_sockets`.
+    /// Reads the ring, then the ready sockets in turn. Those that still have input stay in `ready_sockets`.
     pub fn read_sockets(&mut self, now: Timestamp, gateway: &mut Gateway, node: &mut Node) {
         self.release_ports(now, gateway);
+        self.ports
+            .receive_ring_packets(now, |index, source, packet| {
+                self.packet_count += 1;
+                self.ring_packet_count += 1;
+                self.batch.push_packet(index, source, packet, gateway)
+            });
         for _ in 0..MAX_READ_COUNT {
             let mut sockets = std::mem::take(&mut self.ready_sockets);
             let mut unfinished_sockets = Vec::new();
@@ -49,7 +58,11 @@ impl CarrierInput {
                 gateway.prefetch_receivers(batch.iter().map(|(token, _)| token.0));
                 for &(token, must_exhaust) in batch {
                     let has_more = if token.0 >= FIRST_PORT_TOKEN {
-                        self.read_port(now, token, gateway)
+                        self.ports
+                            .receive_packets(now, token, |index, source, packet| {
+                                self.packet_count += 1;
+                                self.batch.push_packet(index, source, packet, gateway)
+                            })
                     } else {
                         gateway.read_stream(token.0, must_exhaust, &read_clock)
                     };
@@ -65,34 +78,42 @@ impl CarrierInput {
                 break;
             }
         }
-        self.handle_packets(gateway);
+        self.batch.handle_packets(gateway);
     }
+}
 
-    /// Returns whether more packets may be waiting.
-    fn read_port(&mut self, now: Timestamp, token: Token, gateway: &mut Gateway) -> bool {
-        let has_more = self
-            .ports
-            .receive_packets(now, token, |index, source, packet| {
-                let start = self.packet_bytes.len();
-                self.packets
-                    .push((index, source, start..start + packet.len()));
-                self.packet_bytes.extend_from_slice(packet);
-            });
-        if self.packets.len() >= PREFETCH_BATCH_SIZE {
+/// RTP packets whose calls are prefetched together.
+#[derive(Default)]
+struct PacketBatch {
+    /// Each packet's call index, source and range in `bytes`.
+    packets: Vec<(Option<usize>, SocketAddr, Range<usize>)>,
+    bytes: Vec<u8>,
+}
+
+impl PacketBatch {
+    #[inline]
+    fn push_packet(
+        &mut self,
+        index: Option<usize>,
+        source: SocketAddr,
+        packet: &[u8],
+        gateway: &mut Gateway,
+    ) {
+        let start = self.bytes.len();
+        self.packets
+            .push((index, source, start..start + packet.len()));
+        self.bytes.extend_from_slice(packet);
+        if self.packets.len() == PREFETCH_BATCH_SIZE {
             self.handle_packets(gateway);
         }
-        has_more
     }
 
     fn handle_packets(&mut self, gateway: &mut Gateway) {
         let now = read_clock();
-        for batch in self.packets.chunks(PREFETCH_BATCH_SIZE) {
-            gateway.prefetch_receivers(batch.iter().filter_map(|(index, ..)| *index));
-            for (index, source, range) in batch.iter().cloned() {
-                gateway.handle_packet(now, index, source, &self.packet_bytes[range]);
-            }
+        gateway.prefetch_receivers(self.packets.iter().filter_map(|(index, ..)| *index));
+        for (index, source, range) in self.packets.drain(..) {
+            gateway.handle_packet(now, index, source, &self.bytes[range]);
         }
-        self.packets.clear();
-        self.packet_bytes.clear();
+        self.bytes.clear();
     }
 }

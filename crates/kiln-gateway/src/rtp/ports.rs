@@ -3,19 +3,20 @@
 //! Each call has its own pair of ports, so no address that a carrier names or sends from can lead its
 //! packets to another call.
 
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
 
+use super::raw_socket::RawSocket;
+use super::reader::SocketReader;
+use super::ring::{PacketRing, PortCounters};
 use super::{Datagram, RemoteMedia};
 use crate::SipSettings;
 use crate::media::RtpPort;
@@ -23,11 +24,6 @@ use crate::media::RtpPort;
 /// Tokens below this one belong to Twilio streams.
 pub(crate) const FIRST_PORT_TOKEN: usize = 1 << 30;
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-const BATCH_SIZE: usize = 32;
-/// The number of batches read from one socket before the others get their turn.
-const MAX_BATCHES_PER_READ: usize = 16;
-/// Holds 200 ms of G.711 with headers and an authentication tag.
-const MAX_PACKET_BYTES: usize = 2048;
 /// How long a route must have had no call and no packet, so that no call gets another's audio.
 const ROUTE_REUSE_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the memory that packets from unknown addresses can use.
@@ -49,11 +45,20 @@ pub(crate) struct Port {
     pub number: u16,
     pub rtp_socket: UdpSocket,
     pub rtcp_socket: UdpSocket,
+    /// Present if `rtp_socket` delivers to the ring.
+    ring_counters: Option<PortCounters>,
+    raw_socket: Option<Arc<RawSocket>>,
 }
 
 impl RtpPort for Port {
     /// A failed send is a lost packet, which the peer sees in the sequence numbers.
     fn send_datagram(&self, datagram: Datagram) {
+        let number = self.number + u16::from(datagram.is_rtcp_port);
+        if let Some(socket) = &self.raw_socket
+            && (socket.send_packet(number, datagram.destination, datagram.bytes)).is_some()
+        {
+            return;
+        }
         let socket = if datagram.is_rtcp_port {
             &self.rtcp_socket
         } else {
@@ -63,17 +68,39 @@ impl RtpPort for Port {
     }
 
     fn read_drop_count(&self) -> u32 {
-        kiln_net::read_drop_count(&self.rtp_socket).unwrap_or_default()
+        // The socket counts each packet that went to the ring as a drop.
+        let diverted_count = (self.ring_counters.as_ref()).map(PortCounters::read_diverted_count);
+        let drop_count = kiln_net::read_drop_count(&self.rtp_socket).unwrap_or_default();
+        drop_count.wrapping_sub(diverted_count.unwrap_or_default())
     }
 }
 
 struct PortEntry {
-    port: Rc<Port>,
+    port: Arc<Port>,
     call_index: Option<usize>,
     /// The end of the observation period, or of the delay after the last call that owned the port.
     usable_at: Timestamp,
     /// When the port can take a call whose carrier address is not known yet.
     quiet_at: Timestamp,
+}
+
+impl PortEntry {
+    /// Returns the call index for a packet on `route`, or blocks the route if the port has no call.
+    #[inline]
+    fn route_packet(
+        &mut self,
+        now: Timestamp,
+        route: Route,
+        blocked_routes: &mut FxHashMap<Route, Timestamp>,
+    ) -> Option<usize> {
+        if self.call_index.is_none() {
+            self.quiet_at = now + ROUTE_REUSE_DELAY;
+            if blocked_routes.len() < MAX_BLOCKED_ROUTE_COUNT {
+                blocked_routes.insert(route, self.quiet_at);
+            }
+        }
+        self.call_index
+    }
 }
 
 pub(crate) struct PortPool {
@@ -85,8 +112,11 @@ pub(crate) struct PortPool {
     /// When each route that has received packets without a call can be used again.
     blocked_routes: FxHashMap<Route, Timestamp>,
     next_expiry_at: Timestamp,
-    headers: MultiHeaders<SockaddrStorage>,
-    buffers: Box<[[u8; MAX_PACKET_BYTES]; BATCH_SIZE]>,
+    reader: SocketReader,
+    ring: Option<PacketRing>,
+    raw_socket: Option<Arc<RawSocket>>,
+    /// The index in `entries`, by RTP port number.
+    indexes_by_number: FxHashMap<u16, u16>,
 }
 
 impl PortPool {
@@ -98,9 +128,25 @@ impl PortPool {
             assignments: FxHashMap::default(),
             blocked_routes: FxHashMap::default(),
             next_expiry_at: Timestamp::ZERO,
-            headers: MultiHeaders::preallocate(BATCH_SIZE, None),
-            buffers: Box::new([[0; MAX_PACKET_BYTES]; BATCH_SIZE]),
+            reader: SocketReader::new(ip.is_ipv6()),
+            ring: None,
+            raw_socket: None,
+            indexes_by_number: FxHashMap::default(),
         }
+    }
+
+    /// Lets the ports that are opened from now on deliver to [`Self::receive_ring_packets`].
+    pub fn enable_ring(&mut self) -> anyhow::Result<()> {
+        self.ring = Some(PacketRing::load(self.ip)?);
+        Ok(())
+    }
+
+    /// Lets the ports that are opened from now on send through one raw socket. If they are bound to
+    /// every address, it sends from `public_ip`.
+    pub fn enable_raw_socket(&mut self, public_ip: Option<IpAddr>) -> io::Result<()> {
+        let source_ip = public_ip.filter(|_| self.ip.is_unspecified());
+        self.raw_socket = Some(Arc::new(RawSocket::open(source_ip.unwrap_or(self.ip))?));
+        Ok(())
     }
 
     /// Returns the port for a call with `remote`, which keeps it until its end.
@@ -111,7 +157,7 @@ impl PortPool {
         registry: &Registry,
         call_index: usize,
         remote: Option<&RemoteMedia>,
-    ) -> io::Result<Rc<Port>> {
+    ) -> io::Result<Arc<Port>> {
         if let Some(port_index) = self.assignments.get(&call_index) {
             return Ok(self.entries[*port_index].port.clone());
         }
@@ -161,15 +207,14 @@ impl PortPool {
     /// Leaves the ports of a past peak to other gateways on the host. Calls fill the first entries.
     fn close_surplus_ports(&mut self, now: Timestamp) {
         while self.entries.len() > self.assignments.len() + 2 * self.count_spare_ports()
-            && self
-                .entries
-                .pop_if(|entry| {
-                    entry.call_index.is_none()
-                        && entry.usable_at + ROUTE_REUSE_DELAY <= now
-                        && entry.quiet_at <= now
-                })
-                .is_some()
-        {}
+            && let Some(entry) = self.entries.pop_if(|entry| {
+                entry.call_index.is_none()
+                    && entry.usable_at + ROUTE_REUSE_DELAY <= now
+                    && entry.quiet_at <= now
+            })
+        {
+            self.indexes_by_number.remove(&entry.port.number);
+        }
     }
 
     fn count_spare_ports(&self) -> usize {
@@ -185,8 +230,25 @@ impl PortPool {
         }
     }
 
-    /// Passes each waiting packet, with its call's index if it has one and its source, to `handle_packet`.
-    /// Returns whether more may be waiting.
+    /// Passes each packet of the ring, with its call's index if it has one and its source, to
+    /// `handle_packet`. They are older than those in the sockets that an earlier poll has reported.
+    pub fn receive_ring_packets(
+        &mut self,
+        now: Timestamp,
+        mut handle_packet: impl FnMut(Option<usize>, SocketAddr, &[u8]),
+    ) {
+        let Some(ring) = &mut self.ring else { return };
+        ring.read_packets(|number, source, packet| {
+            if let Some(&index) = self.indexes_by_number.get(&number) {
+                let route = (get_tokens(index.into())[0], source.ip());
+                let entry = &mut self.entries[usize::from(index)];
+                let call_index = entry.route_packet(now, route, &mut self.blocked_routes);
+                handle_packet(call_index, source, packet);
+            }
+        });
+    }
+
+    /// The same for one socket. Returns whether more packets may be waiting.
     pub fn receive_packets(
         &mut self,
         now: Timestamp,
@@ -197,50 +259,19 @@ impl PortPool {
         let Some(entry) = self.entries.get_mut(socket_index / 2) else {
             return false;
         };
-        let (port, call_index) = (&entry.port, entry.call_index);
-        // Preparing a header has a cost, and a call's own port seldom has more than one packet.
-        let mut batch_size = 2;
-        let descriptor = [&port.rtp_socket, &port.rtcp_socket][socket_index % 2].as_raw_fd();
-        for _ in 0..MAX_BATCHES_PER_READ {
-            let mut slices = self
-                .buffers
-                .each_mut()
-                .map(|buffer| [IoSliceMut::new(buffer)]);
-            let Ok(messages) = recvmmsg(
-                descriptor,
-                &mut self.headers,
-                &mut slices[..batch_size],
-                MsgFlags::MSG_DONTWAIT,
-                None,
-            ) else {
-                return false;
-            };
-            let mut packet_count = 0;
-            for message in messages {
-                packet_count += 1;
-                let Some(source) = message.address.as_ref().and_then(convert_address) else {
-                    continue;
-                };
-                if call_index.is_none() {
-                    entry.quiet_at = now + ROUTE_REUSE_DELAY;
-                    if self.blocked_routes.len() < MAX_BLOCKED_ROUTE_COUNT {
-                        self.blocked_routes
-                            .insert((token, source.ip()), entry.quiet_at);
-                    }
-                }
-                let call_index =
-                    call_index.filter(|_| !message.flags.contains(MsgFlags::MSG_TRUNC));
-                handle_packet(
-                    call_index,
-                    source,
-                    message.iovs().next().unwrap_or_default(),
-                );
-            }
-            if packet_count < std::mem::replace(&mut batch_size, BATCH_SIZE) {
-                return false;
-            }
+        let (port, is_rtp) = (entry.port.clone(), socket_index.is_multiple_of(2));
+        let socket = [&port.rtp_socket, &port.rtcp_socket][socket_index % 2];
+        let mut read_socket = || {
+            self.reader.read_packets(socket, |source, packet| {
+                let route = (token, source.ip());
+                let call_index = entry.route_packet(now, route, &mut self.blocked_routes);
+                handle_packet(packet.and(call_index), source, packet.unwrap_or_default());
+            })
+        };
+        match &port.ring_counters {
+            Some(counters) if is_rtp => counters.track_read(read_socket),
+            _ => read_socket(),
         }
-        true
     }
 
     /// Binds a pair of ports, at random because gateways may share a host.
@@ -264,11 +295,17 @@ impl PortPool {
             registry.register(&mut rtp_socket, rtp_token, Interest::READABLE)?;
             registry.register(&mut rtcp_socket, rtcp_token, Interest::READABLE)?;
             SockRef::from(&rtp_socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+            let ring_counters = (self.ring.as_mut())
+                .map(|ring| ring.attach_socket(&rtp_socket))
+                .transpose()?;
+            self.indexes_by_number.insert(number, index as u16);
             self.entries.push(PortEntry {
-                port: Rc::new(Port {
+                port: Arc::new(Port {
                     number,
                     rtp_socket,
                     rtcp_socket,
+                    ring_counters,
+                    raw_socket: self.raw_socket.clone(),
                 }),
                 call_index: None,
                 usable_at: now + PORT_OBSERVATION_PERIOD,
@@ -285,15 +322,6 @@ impl PortPool {
 
 fn get_tokens(port_index: usize) -> [Token; 2] {
     [0, 1].map(|offset| Token(FIRST_PORT_TOKEN + 2 * port_index + offset))
-}
-
-fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
-    match address.as_sockaddr_in() {
-        Some(address) => Some((address.ip(), address.port()).into()),
-        None => address
-            .as_sockaddr_in6()
-            .map(|address| (address.ip(), address.port()).into()),
-    }
 }
 
 #[cfg(test)]

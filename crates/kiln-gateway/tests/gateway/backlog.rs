@@ -1,6 +1,6 @@
 //! RTP that waited in its socket, on a clock that the test controls.
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiln_gateway::core::*;
@@ -29,7 +29,7 @@ fn silence_in_a_backlog_extends_a_hold_because_an_info_key_may_follow() {
         gateway.handle_command(now, 0, Command::Start(source, events));
         let address = ([192, 0, 2, 1], 4000).into();
         let parameters = RtpParameters::for_plain_audio(address, true, false);
-        gateway.configure_rtp(now, 0, 0, Rc::new(DiscardingPort), parameters);
+        gateway.configure_rtp(now, 0, 0, Arc::new(DiscardingPort), parameters);
         downlink.controls.push(ControllerControl {
             stream: 0,
             kind: Some(Kind::Opened(Default::default())),

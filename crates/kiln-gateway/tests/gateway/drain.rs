@@ -1,6 +1,6 @@
 //! The end of a drain, on a clock that the test controls.
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiln_gateway::core::*;
@@ -54,7 +54,7 @@ fn measure_drain_s(outage_s: std::ops::Range<u64>) -> u64 {
     let (events, _) = tokio::sync::mpsc::channel(EVENT_QUEUE_LENGTH);
     gateway.handle_command(started_at, 0, Command::Start(source, events));
     let parameters = RtpParameters::for_plain_audio(([192, 0, 2, 1], 4000).into(), true, false);
-    gateway.configure_rtp(started_at, 0, 0, Rc::new(DiscardingPort), parameters);
+    gateway.configure_rtp(started_at, 0, 0, Arc::new(DiscardingPort), parameters);
     send_downlink(
         &mut gateway,
         started_at,

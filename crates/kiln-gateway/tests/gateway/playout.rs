@@ -1,13 +1,13 @@
 //! The sans-IO core's playout, on a clock that the test controls.
 
-use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiln_gateway::core::*;
 use kiln_protocol::frame::AgentFrame;
 use kiln_protocol::ingest::{ControllerControl, Downlink, controller_control};
 use kiln_protocol::{ConnectionId, Epoch, Timestamp};
+use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
 const CALL_COUNT: u32 = 40;
@@ -15,21 +15,21 @@ const START: Timestamp = Timestamp::from_millis(10_000);
 
 /// Its first send pauses the process.
 struct PausingPort {
-    clock: Cell<Timestamp>,
-    pause: Cell<Duration>,
-    packets: RefCell<Vec<Vec<u8>>>,
+    clock: Mutex<Timestamp>,
+    pause: Mutex<Duration>,
+    packets: Mutex<Vec<Vec<u8>>>,
 }
 
 impl RtpPort for PausingPort {
     fn send_datagram(&self, datagram: Datagram) {
-        self.clock.set(self.clock.get() + self.pause.take());
-        self.packets.borrow_mut().push(datagram.bytes.to_vec());
+        *self.clock.lock() += std::mem::take(&mut *self.pause.lock());
+        self.packets.lock().push(datagram.bytes.to_vec());
     }
 }
 
 /// Gives each call one agent frame, and returns the packets that are sent.
 fn play_frames(previous_interval: Duration, pause: Duration) -> Vec<Vec<u8>> {
-    let port = Rc::new(PausingPort {
+    let port = Arc::new(PausingPort {
         clock: START.into(),
         pause: pause.into(),
         packets: Default::default(),
@@ -78,15 +78,15 @@ fn play_frames(previous_interval: Duration, pause: Duration) -> Vec<Vec<u8>> {
         gateway.start_iteration(polled_at, &|| START);
     }
     gateway.finish_iteration(&|| START);
-    port.packets.take();
+    port.packets.lock().clear();
     downlink.frames = frames.as_bytes().to_vec().into();
     gateway
         .ingest()
         .client
         .handle_downlink(START, connection, &downlink)
         .unwrap();
-    gateway.start_iteration(START, &|| port.clock.get());
-    port.packets.take()
+    gateway.start_iteration(START, &|| *port.clock.lock());
+    port.packets.lock().clone()
 }
 
 #[test]

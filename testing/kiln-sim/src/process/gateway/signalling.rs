@@ -1,9 +1,8 @@
 //! Translates between the carrier's messages and the commands and events of a gateway's calls.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kiln_gateway::core::*;
@@ -24,13 +23,13 @@ const SEQUENCES_PER_OWNER: u32 = 1 << 15;
 struct Socket {
     leg: Leg,
     /// The stream's unread messages. `None` is its end.
-    input: Rc<RefCell<VecDeque<Option<Vec<u8>>>>>,
-    replies: Rc<RefCell<Vec<(Leg, Reply)>>>,
+    input: Arc<Mutex<VecDeque<Option<Vec<u8>>>>>,
+    replies: Arc<Mutex<Vec<(Leg, Reply)>>>,
 }
 
 impl Socket {
     fn send_reply(&self, reply: Reply) {
-        self.replies.borrow_mut().push((self.leg, reply));
+        self.replies.lock().unwrap().push((self.leg, reply));
     }
 }
 
@@ -46,7 +45,7 @@ impl StreamSocket for Socket {
         _: bool,
         handle_message: &mut dyn FnMut(&str) -> Result<(), MediaEnd>,
     ) -> Result<bool, MediaEnd> {
-        for message in self.input.take() {
+        for message in std::mem::take(&mut *self.input.lock().unwrap()) {
             handle_message(&String::from_utf8_lossy(
                 &message.ok_or(MediaEnd::Disconnected)?,
             ))?;
@@ -90,7 +89,7 @@ pub(super) struct Signalling {
     sessions: BTreeMap<LegId, Session>,
     /// A stream outlives its session, until the closing handshake ends.
     sockets: BTreeMap<LegId, Socket>,
-    replies: Rc<RefCell<Vec<(Leg, Reply)>>>,
+    replies: Arc<Mutex<Vec<(Leg, Reply)>>>,
 }
 
 impl Signalling {
@@ -100,7 +99,7 @@ impl Signalling {
             is_sip: protocol == Protocol::Sip,
             sessions: BTreeMap::new(),
             sockets: BTreeMap::new(),
-            replies: Rc::default(),
+            replies: Arc::default(),
         }
     }
 
@@ -135,7 +134,8 @@ impl Signalling {
                 if gateway.is_cut_off() || context.is_draining =>
             {
                 self.replies
-                    .borrow_mut()
+                    .lock()
+                    .unwrap()
                     .push((leg, Reply::Refused(LegOutcome::GatewayFull)))
             }
             Request::Call(caller_number) => {
@@ -212,7 +212,8 @@ impl Signalling {
         self.sockets
             .get(&leg.id)?
             .input
-            .borrow_mut()
+            .lock()
+            .unwrap()
             .push_back(message);
         gateway.read_stream(gateway.find_call(leg.id)?, true, &|| context.now);
         Some(())
@@ -229,7 +230,7 @@ impl Signalling {
         let (sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let socket = Socket {
             leg,
-            input: Rc::default(),
+            input: Arc::default(),
             replies: self.replies.clone(),
         };
         self.sockets.insert(leg.id, socket.clone());
@@ -255,7 +256,7 @@ impl Signalling {
                 session.phase != Phase::Invited,
                 session.sequence > 0,
             );
-            gateway.configure_rtp(now, context.unix_ms, index, Rc::new(socket), parameters);
+            gateway.configure_rtp(now, context.unix_ms, index, Arc::new(socket), parameters);
         } else {
             gateway.attach_stream(
                 now,
@@ -294,7 +295,7 @@ impl Signalling {
                     CallSource::Invited(invitation),
                 );
             } else if !self.is_sip && invitation.is_owner_silent {
-                self.replies.borrow_mut().push((leg, Reply::Redirect));
+                self.replies.lock().unwrap().push((leg, Reply::Redirect));
             }
         }
         for id in Vec::from_iter(self.sessions.keys().copied()) {
@@ -307,7 +308,7 @@ impl Signalling {
             }
         }
         let environment = &mut *context.environment;
-        for (leg, reply) in self.replies.take() {
+        for (leg, reply) in std::mem::take(&mut *self.replies.lock().unwrap()) {
             let is_slow = matches!(reply, Reply::Reinvite { .. })
                 && environment
                     .rng

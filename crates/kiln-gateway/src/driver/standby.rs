@@ -1,0 +1,245 @@
+//! Keeps an event loop running while the core of its thread is stalled.
+//!
+//! A host deschedules each virtual core separately, and Linux cannot move a thread off a core that does
+//! not run. So standby threads wait on separate cores, and one runs any iteration that is overdue. Only
+//! one thread runs at a time, so a stall during an iteration is not covered.
+//! `journal/gateway-standby.md` has the measurements.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use kiln_net::{read_clock, read_thread_cpu_time};
+use kiln_protocol::Timestamp;
+use parking_lot::Mutex;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// With three, two stalled cores leave one standby running.
+const MAX_STANDBY_COUNT: usize = 3;
+/// How overdue an iteration is when a standby runs it. This hides in the 40 ms that a caller does not hear.
+const TAKEOVER_DELAY: Duration = Duration::from_millis(12);
+/// The same for the standby that ran the previous iteration. It lets a recovered primary go first.
+const CONTINUATION_DELAY: Duration = Duration::from_millis(1);
+/// The longest sleep of a standby, which ends an idle loop's first stall.
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// When an event loop must run again.
+pub(super) enum Schedule {
+    /// At this time, on any thread.
+    At(Timestamp),
+    /// At this time, but only on the primary thread, because the iteration may wait for input.
+    Idle(Timestamp),
+    Finished,
+}
+
+/// What an iteration knows of the threads.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ThreadUsage {
+    /// The CPU time of all threads that have run iterations.
+    pub cpu_time: Duration,
+    pub standby_iteration_count: u64,
+}
+
+struct State<F> {
+    run_iteration: F,
+    due_at: Timestamp,
+    usage: ThreadUsage,
+    result: anyhow::Result<()>,
+}
+
+struct SharedLoop<F> {
+    state: Mutex<State<F>>,
+    /// When the next iteration that a standby may run is due, in microseconds.
+    standby_due_us: AtomicU64,
+    is_finished: AtomicBool,
+}
+
+/// Calls `run_iteration` until it finishes or fails. The calling thread is the primary, and waits with `sleep`.
+pub(super) fn run_with_standbys(
+    sleep: impl FnMut(Duration),
+    run_iteration: impl FnMut(ThreadUsage) -> anyhow::Result<Schedule> + Send,
+) -> anyhow::Result<()> {
+    let shared = SharedLoop {
+        state: Mutex::new(State {
+            run_iteration,
+            due_at: Timestamp::ZERO,
+            usage: ThreadUsage::default(),
+            result: Ok(()),
+        }),
+        standby_due_us: AtomicU64::new(Timestamp::MAX.as_micros()),
+        is_finished: AtomicBool::new(false),
+    };
+    let core_sets = partition_cores(&sched_getaffinity(None)?);
+    thread::scope(|scope| {
+        let _guard = FinishGuard(&shared.is_finished);
+        for (index, cores) in core_sets.iter().enumerate() {
+            let builder = thread::Builder::new().name(format!("standby-{index}"));
+            builder.spawn_scoped(scope, || shared.run_standby(cores))?;
+        }
+        shared.run_primary(sleep);
+        anyhow::Ok(())
+    })?;
+    shared.state.into_inner().result
+}
+
+/// Ends the other threads when one ends, also by a panic.
+struct FinishGuard<'a>(&'a AtomicBool);
+
+impl Drop for FinishGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
+    fn is_finished(&self) -> bool {
+        self.is_finished.load(Ordering::Relaxed)
+    }
+
+    /// The primary may run on any core, so that the kernel still balances the load.
+    fn run_primary(&self, mut sleep: impl FnMut(Duration)) {
+        let mut counted_cpu_time = Duration::ZERO;
+        while !self.is_finished() {
+            // A blocked thread can be handed the lock while its core is stalled.
+            let Some(mut state) = self.state.try_lock() else {
+                sleep(CONTINUATION_DELAY);
+                continue;
+            };
+            if state.due_at <= read_clock() {
+                self.run_iteration(&mut state, &mut counted_cpu_time);
+            }
+            let due_at = state.due_at;
+            drop(state);
+            sleep(due_at - read_clock());
+        }
+    }
+
+    fn run_standby(&self, cores: &CpuSet) {
+        let _guard = FinishGuard(&self.is_finished);
+        if let Err(error) = sched_setaffinity(None, cores) {
+            tracing::warn!(%error, "cannot pin a standby thread, so it may stall with the primary");
+        }
+        let read_due_time = || Timestamp::from_micros(self.standby_due_us.load(Ordering::Relaxed));
+        let (mut counted_cpu_time, mut own_due_at) = (Duration::ZERO, None);
+        while !self.is_finished() {
+            let (due_at, now) = (read_due_time(), read_clock());
+            let delay = match own_due_at == Some(due_at) {
+                true => CONTINUATION_DELAY,
+                false => TAKEOVER_DELAY,
+            };
+            if now < due_at + delay {
+                thread::sleep((due_at + delay - now).min(IDLE_INTERVAL));
+            } else if let Some(mut state) = self.state.try_lock() {
+                if read_due_time() == due_at {
+                    state.usage.standby_iteration_count += 1;
+                    self.run_iteration(&mut state, &mut counted_cpu_time);
+                    own_due_at = Some(read_due_time());
+                }
+            } else {
+                thread::sleep(TAKEOVER_DELAY);
+            }
+        }
+    }
+
+    /// `counted_cpu_time` is the part of this thread's CPU time that `state.usage` includes.
+    fn run_iteration(&self, state: &mut State<F>, counted_cpu_time: &mut Duration) {
+        if self.is_finished() {
+            return;
+        }
+        let cpu_time = read_thread_cpu_time();
+        state.usage.cpu_time += cpu_time - std::mem::replace(counted_cpu_time, cpu_time);
+        let standby_due_at;
+        (state.due_at, standby_due_at) = match (state.run_iteration)(state.usage) {
+            Ok(Schedule::At(due_at)) => (due_at, due_at),
+            Ok(Schedule::Idle(due_at)) => (due_at, Timestamp::MAX),
+            result => {
+                state.result = result.map(drop);
+                self.is_finished.store(true, Ordering::Relaxed);
+                (Timestamp::ZERO, Timestamp::MAX)
+            }
+        };
+        (self.standby_due_us).store(standby_due_at.as_micros(), Ordering::Relaxed);
+    }
+}
+
+/// Splits `allowed_cores` into a set for each standby. A single core gets no standby.
+fn partition_cores(allowed_cores: &CpuSet) -> Vec<CpuSet> {
+    let core_count = allowed_cores.count() as usize;
+    if core_count < 2 {
+        return Vec::new();
+    }
+    let mut sets = vec![CpuSet::new(); core_count.min(MAX_STANDBY_COUNT)];
+    let cores = (0..CpuSet::MAX_CPU).filter(|core| allowed_cores.is_set(*core));
+    for (position, core) in cores.enumerate() {
+        let set_index = position * sets.len() / core_count;
+        sets[set_index].set(core);
+    }
+    sets
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    fn build_core_set(cores: &[usize]) -> CpuSet {
+        let mut set = CpuSet::new();
+        cores.iter().for_each(|core| set.set(*core));
+        set
+    }
+
+    #[test]
+    fn standbys_have_disjoint_cores() {
+        for (allowed, expected) in [
+            (&[5][..], &[][..]),
+            (&[0, 1], &[&[0][..], &[1]]),
+            (&[2, 3, 8, 9], &[&[2, 3], &[8], &[9]]),
+        ] {
+            let expected = Vec::from_iter(expected.iter().map(|cores| build_core_set(cores)));
+            assert_eq!(partition_cores(&build_core_set(allowed)), expected);
+        }
+    }
+
+    #[test]
+    fn standby_runs_iterations_on_schedule_until_the_stalled_primary_returns() {
+        if sched_getaffinity(None).unwrap().count() < 2 {
+            return eprintln!("skipped: a standby needs two cores");
+        }
+        let (primary, (sender, receiver)) = (thread::current().id(), mpsc::channel());
+        let (mut stall, mut due_at, mut standby_count) = (Some(receiver), Timestamp::ZERO, 0);
+        let sleep = |duration| match stall.take() {
+            Some(receiver) => receiver.recv_timeout(TIMEOUT).unwrap(),
+            None => thread::sleep(duration),
+        };
+        run_with_standbys(sleep, |usage| {
+            assert!(read_clock() >= due_at);
+            let is_primary = thread::current().id() == primary;
+            standby_count += u64::from(!is_primary);
+            assert_eq!(usage.standby_iteration_count, standby_count);
+            if standby_count >= 5 && is_primary {
+                return Ok(Schedule::Finished);
+            } else if standby_count == 5 {
+                sender.send(()).unwrap();
+            }
+            due_at = read_clock() + Duration::from_millis(4);
+            Ok(Schedule::At(due_at))
+        })
+        .unwrap();
+    }
+
+    #[test]
+    fn idle_iteration_waits_for_the_primary_and_its_error_ends_the_loop() {
+        let mut iteration_count = 0;
+        let sleep = |_| thread::sleep(IDLE_INTERVAL + 2 * TAKEOVER_DELAY);
+        let result = run_with_standbys(sleep, |usage| {
+            assert_eq!(usage.standby_iteration_count, 0);
+            iteration_count += 1;
+            anyhow::ensure!(iteration_count < 2, "poll failed");
+            Ok(Schedule::Idle(read_clock()))
+        });
+        assert_eq!(result.unwrap_err().to_string(), "poll failed");
+    }
+}
