@@ -45,6 +45,7 @@ impl Report {
             "refusal_ms": describe_latency(&callers.refusal),
             "payouts": self.totals.payouts,
             "speculation": self.describe_speculation(),
+            "stage_usage_per_turn": self.describe_stage_usage(),
             "checked": self.totals.checked,
             "excused": self.totals.excused,
             "violations": self.totals.violations,
@@ -111,6 +112,33 @@ impl Report {
             *peak = (sample.memory_bytes >> 20).max(*peak);
         }
         json!(peaks)
+    }
+
+    /// Divides each stage's requests and slot time by the turns after warm-up.
+    fn describe_stage_usage(&self) -> Value {
+        let Totals {
+            callers, cluster, ..
+        } = &self.totals;
+        let turn_count = (callers.steady_turns.count + callers.fault_turns.count) as f64;
+        let sum_counters = |name: &str, stage: &str| {
+            // The pool of a named agent has a further label.
+            let prefix = format!("{name}{{stage=\"{stage}\"");
+            (cluster.counters.get("controller").into_iter().flatten())
+                .filter(|(key, _)| key.starts_with(&prefix))
+                .map(|(_, count)| *count)
+                .sum::<u64>()
+        };
+        let describe_stage = |name: &str, busy_us: u64| {
+            let duplicate_count = sum_counters("hedges", name) + sum_counters("resends", name);
+            json!({
+                "requests": (sum_counters("requests", name) + duplicate_count) as f64 / turn_count,
+                "duplicates": duplicate_count as f64 / turn_count,
+                "slot_ms": busy_us as f64 / 1e3 / turn_count,
+            })
+        };
+        (cluster.stages.iter())
+            .map(|(name, stage)| (name, describe_stage(name, stage.busy_us)))
+            .collect()
     }
 
     fn describe_speculation(&self) -> Value {

@@ -81,7 +81,7 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
         if fields.is_empty() {
             Ok(())
         } else {
-            writeln!(formatter, "{label:<13}{}", fields.join(", "))
+            writeln!(formatter, "{label:<14}{}", fields.join(", "))
         }
     };
     let turn_keys = [
@@ -127,6 +127,14 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
         &json["speculation"],
         &["attempts", "miss_rate", "aborts_per_s", "dead_work_share"],
     )?;
+    for (label, key) in [("Requests/turn", "requests"), ("Slot ms/turn", "slot_ms")] {
+        let stages = json["stage_usage_per_turn"]
+            .as_object()
+            .into_iter()
+            .flatten();
+        let values = stages.map(|(stage, usage)| (stage, usage[key].clone()));
+        write_row(label, &values.collect(), &[])?;
+    }
     write_row("Slots busy", &json["stage_utilization"], &[])?;
     write_row("Processes", &json["processes"], &[])?;
     write_row(

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use kiln_check::ViolationKey;
 
+use super::measurements::Totals;
 use super::*;
 use crate::Shard;
 
@@ -92,6 +93,33 @@ fn report_has_every_stable_field() {
             );
         }
     }
+}
+
+#[test]
+fn stage_usage_counts_duplicates_and_named_agents_for_each_turn_after_warm_up() {
+    let report = build_report(|part| {
+        let Totals {
+            callers, cluster, ..
+        } = &mut part.totals;
+        (callers.steady_turns.count, callers.fault_turns.count) = (8, 2);
+        callers.warm_up_turns.count = 5;
+        let counters = [
+            (r#"requests{stage="reasoning"}"#, 12),
+            (r#"requests{stage="reasoning",agent="sales"}"#, 5),
+            (r#"hedges{stage="reasoning"}"#, 2),
+            (r#"resends{stage="reasoning"}"#, 1),
+            (r#"requests_fenced{stage="reasoning"}"#, 7),
+            (r#"requests{stage="tts"}"#, 30),
+        ];
+        let counters = counters.map(|(name, count)| (name.to_owned(), count));
+        (cluster.counters).insert("controller".into(), counters.into());
+        let stage = cluster.stages.entry("reasoning".into()).or_default();
+        stage.busy_us = 4_000_000;
+    });
+    assert_eq!(
+        report.to_json()["stage_usage_per_turn"]["reasoning"],
+        serde_json::json!({"requests": 2.0, "duplicates": 0.3, "slot_ms": 400.0})
+    );
 }
 
 #[test]
