@@ -106,7 +106,8 @@ pub struct SchedulerSettings {
     pub audio_linger_ms: u64,
     /// Hedges allowed per request. 0 turns hedging off.
     pub hedge_budget: f64,
-    /// A request is hedged once it has waited for this quantile of its pool's recent latencies.
+    /// A request is hedged this quantile of its pool's recent latencies before its deadline.
+    /// A higher value sends more hedges. `journal/model-requests.md` has the trade-off.
     pub hedge_quantile: f64,
     /// Time a `reasoning` hedge by the reply's deadline: at once if it is near, late if it is far.
     pub deadline_hedging: bool,
@@ -134,7 +135,7 @@ impl Default for SchedulerSettings {
             asr_packing: 0.75,
             audio_linger_ms: 100,
             hedge_budget: 1.0,
-            hedge_quantile: 0.85,
+            hedge_quantile: 0.65,
             deadline_hedging: true,
             hedge_max_utilization: 1.0,
             deferral_utilization: 0.85,

@@ -10,21 +10,18 @@ use smallvec::SmallVec;
 
 use super::Scheduler;
 use super::failure_budget::{FailureBudget, FailureCause};
-use super::latency::Quantiles;
 use super::worker::Health;
 
 /// The low bits of a wire request id are the job's index.
 pub(super) const JOB_INDEX_BITS: u32 = 24;
 const MAX_CONCURRENT_DISPATCHES: usize = 3;
-/// An unanswered request is resent at its own priority after this multiple of the hedge delay.
+/// An unanswered request is resent at its own priority after this multiple of its pool's slow latency.
 const RESEND_DELAY_FACTOR: f64 = 2.5;
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(100);
 /// The resend delay until the pool has latency samples.
 const INITIAL_RESEND_DELAY: Duration = Duration::from_millis(700);
 /// No hedge is sent to prevent a response from being this little late.
-const DEADLINE_TOLERANCE: Duration = Duration::from_millis(40);
-/// A second hedge leaves this multiple of the median latency before the deadline.
-const SECOND_HEDGE_LEAD_FACTOR: f64 = 1.5;
+const DEADLINE_TOLERANCE: Duration = Duration::from_millis(20);
 const HEDGE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Delay after a refusal, so that a full pool causes no busy loop.
 pub(super) const REFUSAL_BACKOFF: Duration = Duration::from_millis(25);
@@ -113,23 +110,9 @@ impl Job {
         !matches!(self.stage, Stage::Asr | Stage::Tool)
     }
 
-    /// Returns when to send the next hedge, or `resend_at` if none is useful before then.
-    fn compute_hedge_time(&self, quantiles: Quantiles, now: Timestamp) -> Timestamp {
-        let time = match (self.get_hedge_deadline(now), self.dispatches.len()) {
-            // The last moment at which a hedge would probably respond in time.
-            (Some(deadline), 1) => deadline - quantiles.hedge_delay,
-            // Only `reasoning` varies enough between workers to repay a third copy.
-            (Some(deadline), 2) if self.stage == Stage::Reasoning => {
-                deadline - quantiles.median.mul_f64(SECOND_HEDGE_LEAD_FACTOR)
-            }
-            (None, 1) => now + quantiles.hedge_delay,
-            _ => self.resend_at,
-        };
-        time.clamp(now, self.resend_at)
-    }
-
-    fn get_hedge_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        Some(self.needed_at? + DEADLINE_TOLERANCE).filter(|deadline| *deadline > now)
+    /// Returns the time after which the first response delays the call.
+    fn get_hedge_deadline(&self) -> Option<Timestamp> {
+        Some(self.needed_at? + DEADLINE_TOLERANCE)
     }
 
     /// No caller waits for such a request, and its tool may queue it behind the others. So it counts
@@ -163,8 +146,8 @@ impl Job {
     }
 }
 
-fn compute_resend_delay(hedge_delay: Option<Duration>) -> Duration {
-    hedge_delay.map_or(INITIAL_RESEND_DELAY, |delay| {
+fn compute_resend_delay(slow_latency: Option<Duration>) -> Duration {
+    slow_latency.map_or(INITIAL_RESEND_DELAY, |delay| {
         delay.mul_f64(RESEND_DELAY_FACTOR).max(MIN_RESEND_DELAY)
     })
 }
@@ -182,7 +165,7 @@ impl Scheduler {
         }
         // This leaves time for the request and a hedge.
         let latest_start =
-            job.needed_at.unwrap_or(now) - compute_resend_delay(pool.latency.get_hedge_delay());
+            job.needed_at.unwrap_or(now) - compute_resend_delay(pool.latency.get_slow_latency());
         if latest_start <= now
             || pool.deferred_jobs.is_empty() && pool.is_below(self.settings.deferral_utilization)
         {
@@ -333,9 +316,11 @@ impl Scheduler {
         pool.add_in_flight(worker_index, 1);
 
         if job.is_pure() && !is_hedge {
-            job.resend_at = now + compute_resend_delay(pool.latency.get_hedge_delay());
+            job.resend_at = now + compute_resend_delay(pool.latency.get_slow_latency());
             let deadline = match pool.latency.quantiles {
-                Some(quantiles) if !is_duplicate => job.compute_hedge_time(quantiles, now),
+                Some(quantiles) if !is_duplicate => quantiles
+                    .compute_hedge_time(job.get_hedge_deadline(), now)
+                    .min(job.resend_at),
                 _ => job.resend_at,
             };
             self.set_job_deadline(job_index, deadline);
@@ -400,20 +385,19 @@ impl Scheduler {
         }
     }
 
-    /// Sends a hedge that is due. A job with a deadline tries again until the pool has room.
+    /// Sends the job's only hedge. If the pool is full, it retries while the hedge can meet the deadline.
     fn hedge_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &self.jobs[job_index];
         let (pool_index, mut deadline) = (job.pool_index, job.resend_at);
-        let can_retry = job.get_hedge_deadline(now).is_some();
+        let can_retry = (self.pools[pool_index].latency.quantiles)
+            .zip(job.get_hedge_deadline())
+            .is_some_and(|(quantiles, deadline)| quantiles.can_meet_deadline(deadline, now));
         if self.pools[pool_index].can_hedge(&self.settings)
             && self.dispatch_job(job_index, true, now)
         {
             let pool = &mut self.pools[pool_index];
             pool.add_hedge_tokens(-1.0);
             pool.metrics.hedge_count += 1;
-            if let Some(quantiles) = pool.latency.quantiles {
-                deadline = self.jobs[job_index].compute_hedge_time(quantiles, now);
-            }
         } else if can_retry {
             deadline = deadline.min(now + HEDGE_RETRY_INTERVAL);
         }

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use kiln_liveness::MAX_LINK_DELAY;
+use kiln_protocol::Timestamp;
 
 const WINDOW_SIZE: usize = 256;
 const SAMPLES_PER_UPDATE: usize = 32;
 /// The share of a healthy pool's responses that count as late, whatever its model's timing.
 const LATE_SHARE: f64 = 0.03;
+/// Resends and deferrals are timed in multiples of the latency at this quantile.
+const SLOW_QUANTILE: f64 = 0.85;
 /// The threshold until there are enough samples.
 const INITIAL_LATE_THRESHOLD: Duration = Duration::from_secs(5);
 /// The nth sample changes the threshold's logarithm by up to this over n, but at least by
@@ -17,9 +20,32 @@ const MIN_THRESHOLD_STEP: f64 = 0.002;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Quantiles {
+    pub lower_quartile: Duration,
     pub median: Duration,
     /// The latency at `hedge_quantile`.
-    pub hedge_delay: Duration,
+    pub hedge_lead: Duration,
+    /// The latency at [`SLOW_QUANTILE`].
+    slow: Duration,
+    /// The latency that [`LATE_SHARE`] of the responses exceed.
+    late: Duration,
+}
+
+impl Quantiles {
+    /// Returns when to hedge a request that starts at `now` and is late after `deadline`.
+    ///
+    /// Most requests respond before the last time at which a hedge would probably meet the deadline,
+    /// so the hedge waits until then. One that cannot meet a deadline only replaces a stalled request.
+    pub fn compute_hedge_time(self, deadline: Option<Timestamp>, now: Timestamp) -> Timestamp {
+        match deadline.filter(|deadline| self.can_meet_deadline(*deadline, now)) {
+            Some(deadline) => (deadline - self.hedge_lead).max(now),
+            None => now + self.late,
+        }
+    }
+
+    /// Returns whether a request that starts at `now` has at least one chance in four to respond by `deadline`.
+    pub fn can_meet_deadline(self, deadline: Timestamp, now: Timestamp) -> bool {
+        now + self.lower_quartile <= deadline
+    }
 }
 
 #[derive(Default)]
@@ -38,9 +64,9 @@ pub(super) struct LatencyWindow {
 }
 
 impl LatencyWindow {
-    pub fn get_hedge_delay(&self) -> Option<Duration> {
+    pub fn get_slow_latency(&self) -> Option<Duration> {
         self.quantiles
-            .map(|quantiles| quantiles.hedge_delay)
+            .map(|quantiles| quantiles.slow)
             .max(self.compute_time)
     }
 
@@ -81,8 +107,11 @@ impl LatencyWindow {
             self.min_late_threshold = min_threshold;
             self.late_threshold.get_or_insert(window_threshold);
             self.quantiles = Some(Quantiles {
+                lower_quartile: select(0.25),
                 median: select(0.5),
-                hedge_delay: select(hedge_quantile),
+                hedge_lead: select(hedge_quantile),
+                slow: select(SLOW_QUANTILE),
+                late: select(1.0 - LATE_SHARE),
             });
         }
     }

@@ -132,7 +132,7 @@ impl Scheduler {
         let needed_at = match urgency {
             Urgency::ReplyDue(time) if self.settings.deadline_hedging => {
                 let synthesis = self.pools[Stage::Tts as usize].latency.quantiles;
-                synthesis.map(|quantiles| time - quantiles.hedge_delay)
+                synthesis.map(|quantiles| time - quantiles.median)
             }
             Urgency::ResponseDue(time) => Some(time),
             _ => None,

@@ -326,8 +326,8 @@ fn hedges_stay_within_the_budget_when_every_request_is_slow() {
 }
 
 #[test]
-fn hedge_is_sent_one_hedge_delay_before_the_deadline() {
-    for (due_ms, expected_delay_ms) in [(60, 0), (300, 240)] {
+fn hedge_waits_for_the_last_time_that_meets_the_deadline_or_else_for_a_stall() {
+    for (due_ms, expected_delay_ms) in [(80, 0), (300, 220), (60, 100)] {
         let mut fixture = Fixture::with_history(3);
         let request = Request {
             kind: Some(request::Kind::Tts(Default::default())),
@@ -350,7 +350,7 @@ fn hedge_is_sent_one_hedge_delay_before_the_deadline() {
 }
 
 #[test]
-fn urgent_reasoning_request_gets_two_hedges_even_if_it_is_speculative() {
+fn urgent_reasoning_request_gets_one_hedge_even_if_it_is_speculative() {
     let mut fixture = Fixture::new(Stage::Reasoning, 6, SchedulerSettings::default());
     let pool = &mut fixture.scheduler.pools[Stage::Reasoning as usize];
     (0..32).for_each(|_| pool.latency.record_sample(Duration::from_millis(100), 0.85));
@@ -362,8 +362,8 @@ fn urgent_reasoning_request_gets_two_hedges_even_if_it_is_speculative() {
     };
     let urgency = Urgency::ResponseDue(fixture.now + Duration::from_millis(120));
     (fixture.scheduler).start_request(CALL_INDEX, request, urgency, fixture.now);
-    fixture.advance_time(100);
-    assert_eq!(fixture.requests.len(), 3);
+    fixture.advance_time(200);
+    assert_eq!(fixture.requests.len(), 2);
 }
 
 #[test]
