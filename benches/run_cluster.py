@@ -59,6 +59,7 @@ def format_table(table: dict[str, Any]) -> str:
 def format_cluster_file(options: argparse.Namespace) -> str:
     settings = {
         "calls": options.calls,
+        "models": "simulated",
         "tls_directory": str(options.tls.resolve()),
         "archive.s3.bucket": "kiln",
         "archive.s3.region": "benchmark",

@@ -28,6 +28,8 @@ expect_failure() {
 }
 
 ./kiln cluster certificates deploy/tls
+expect_failure console.token ./kiln cluster check --config deploy/cluster.toml
+sed --in-place 's/^# token = ""/token = "a-token-for-this-test"/' deploy/cluster.toml
 ./kiln cluster check --config deploy/cluster.toml
 
 expect_failure "mount the directory" ./kiln cluster up --calls 50 --set "archive.directory=$PWD/archive"

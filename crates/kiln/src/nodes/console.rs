@@ -32,13 +32,32 @@ pub(crate) fn open_admin(config: &ClusterConfig, settings: Settings) -> Result<A
     Ok(admin.with_removed_groups(access))
 }
 
+/// Refuses the tokens of earlier releases' example file, which are public.
+pub(super) fn check_placeholder_tokens(config: &ClusterConfig) -> Result<()> {
+    let console_values = (config.settings.console.iter())
+        .map(|(key, value)| (format!("console.{key}"), value.as_str()));
+    let claims_token = (
+        "claims.token".to_owned(),
+        config.settings.claims.token.as_deref(),
+    );
+    for (key, value) in console_values.chain([claims_token]) {
+        ensure!(
+            !value.is_some_and(|value| value.starts_with("replace-with-")),
+            "{}: `{key}`: this placeholder is public; replace it with a secret, such as the output of `openssl rand -hex 24`",
+            config.path.display()
+        );
+    }
+    Ok(())
+}
+
 fn load_node_settings(NodeContext { config, spec }: &NodeContext) -> Result<Settings> {
     let mut settings = load_settings(config)?;
     ensure!(
         settings.token.is_some(),
-        "{}: `console.token`: required to run the console",
+        "{}: `console.token`: required to run the console; create one with `openssl rand -hex 24`",
         config.path.display()
     );
+    check_placeholder_tokens(config)?;
     let tls_directory = config
         .settings
         .tls_directory

@@ -2,11 +2,12 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 
-use anyhow::{Context, Result};
-use kiln_cluster::Port;
+use anyhow::{Context, Result, ensure};
+use kiln_cluster::{NodeKind, Port};
 use kiln_gateway::{APOLOGY_TEXT, Listeners, Settings};
 use kiln_models::script::{AgentWordFrame, ScriptEncoder, ScriptFrame, WordText};
 use kiln_protocol::Audio;
+use kiln_protocol::node::Stage;
 
 use super::NodeContext;
 
@@ -18,6 +19,7 @@ const HEAP_BYTES_PER_CALL: usize = 128 << 10;
 pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
     load_apology(&settings)?;
+    check_models(context, &settings)?;
     // SIP is left out, because its default `public_ip` needs the host's name to resolve.
     let listeners = Listeners {
         twilio: (settings.twilio.auth_token_file.is_some())
@@ -27,6 +29,25 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     settings
         .validate(&listeners)
         .with_context(|| context.config.path.display().to_string())
+}
+
+/// Simulated models, the default, answer a real caller with noise. So they need to be named if a
+/// carrier can reach the gateway.
+fn check_models(NodeContext { config, spec }: &NodeContext, settings: &Settings) -> Result<()> {
+    let has_carrier = !spec.get_listen_address(Port::Sip).ip().is_loopback()
+        && (settings.twilio.auth_token_file.is_some() || !settings.sip.allowed_networks.is_empty());
+    let has_own_workers = [Stage::Asr, Stage::Tts].iter().any(|&stage| {
+        config
+            .topology
+            .count_nodes(NodeKind::Worker { stage }, None)
+            > 0
+    });
+    ensure!(
+        config.settings.models.is_some() || !has_carrier || !has_own_workers,
+        "{}: `models`: required because a carrier can reach the gateways; set \"speech\" for real callers, or \"simulated\" for a load test, whose audio is noise",
+        config.path.display()
+    );
+    Ok(())
 }
 
 pub(crate) fn run(context: &NodeContext) -> Result<()> {

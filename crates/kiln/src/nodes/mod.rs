@@ -150,6 +150,7 @@ impl NodeContext {
 /// Validates every role's section, so that a bad setting is reported before any node starts.
 pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
     console::load_settings(config)?;
+    console::check_placeholder_tokens(config)?;
     agents::check_settings(config)?;
     speech::load_settings(config)?;
     let mut nodes = config.topology.list_nodes();

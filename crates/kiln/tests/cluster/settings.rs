@@ -2,10 +2,18 @@
 
 use crate::directory::ClusterDirectory;
 
+const EXAMPLE: &str = include_str!("../../../../deploy/cluster.toml");
+
+fn complete_example() -> String {
+    EXAMPLE
+        .replacen("# token = \"\"", "token = \"claims-token\"", 1)
+        .replacen("# token = \"\"", "token = \"a-test-console-token\"", 1)
+}
+
 #[test]
 fn settings_that_would_fail_at_their_first_use_are_refused() {
     let directory = ClusterDirectory::new();
-    let text = include_str!("../../../../deploy/cluster.toml");
+    let text = &complete_example();
     let write_config =
         |text: &str| std::fs::write(directory.0.path().join("cluster.toml"), text).unwrap();
     write_config(text);
@@ -21,6 +29,23 @@ fn settings_that_would_fail_at_their_first_use_are_refused() {
         ("claims.example.com", "claims.example.com ", "claims.url"),
         ("claims.example.com", "", "claims.url"),
         ("claims-token", "claims-token\\n", "claims.token"),
+        (
+            "claims-token",
+            "replace-with-the-claims-token",
+            "claims.token",
+        ),
+        (
+            "a-test-console",
+            "replace-with-a-long-random",
+            "console.token",
+        ),
+        (
+            "# metrics_token = \"",
+            "metrics_token = \"replace-with-another-token",
+            "console.metrics_token",
+        ),
+        (text, EXAMPLE, "console.token"),
+        ("models = \"speech\"", "", "`models`"),
         ("[console]", mismatched_key, "console.certificate_file"),
     ] {
         write_config(&text.replace(valid, invalid));
@@ -36,7 +61,7 @@ fn settings_that_would_fail_at_their_first_use_are_refused() {
 #[test]
 fn twilio_settings_are_checked_for_the_gateways_address() {
     let directory = ClusterDirectory::new();
-    let text = include_str!("../../../../deploy/cluster.toml");
+    let text = &complete_example();
     let write_file =
         |name: &str, text: &str| std::fs::write(directory.0.path().join(name), text).unwrap();
     write_file("cluster.toml", text);
