@@ -64,16 +64,22 @@ impl Outbox {
 
     /// Makes one vectored write and removes what it accepted.
     pub(crate) fn write_to(&mut self, writer: &mut impl Write) -> io::Result<usize> {
-        self.seal_tail();
-        let written = if self.chunks.len() == 1 {
-            writer.write(&self.chunks[0])?
-        } else {
-            let mut slices = [IoSlice::new(&[]); MAX_SLICES];
-            for (slice, chunk) in slices.iter_mut().zip(&self.chunks) {
-                *slice = IoSlice::new(chunk);
+        if self.chunks.is_empty() {
+            // The usual case reuses one buffer, and allocates nothing.
+            let written = writer.write(&self.tail)?;
+            self.queued_bytes -= written;
+            match self.queued_bytes {
+                0 => self.tail.clear(),
+                _ => self.tail.advance(written),
             }
-            writer.write_vectored(&slices[..self.chunks.len().min(MAX_SLICES)])?
-        };
+            return Ok(written);
+        }
+        self.seal_tail();
+        let mut slices = [IoSlice::new(&[]); MAX_SLICES];
+        for (slice, chunk) in slices.iter_mut().zip(&self.chunks) {
+            *slice = IoSlice::new(chunk);
+        }
+        let written = writer.write_vectored(&slices[..self.chunks.len().min(MAX_SLICES)])?;
         self.queued_bytes -= written;
         let mut remaining = written;
         while let Some(chunk) = self.chunks.front_mut() {

@@ -38,10 +38,14 @@ pub(super) const fn power_from_level(level: Level) -> f32 {
 /// A μ-law code is a small float: three bits of exponent and four of mantissa, with a bias of 132.
 /// Unlike a table, this vectorizes.
 #[inline(always)]
-fn expand_code(code: u32) -> f32 {
+fn expand_magnitude(code: u32) -> f32 {
     const BIAS: f32 = 132.0 / 32_768.0;
-    let magnitude = f32::from_bits(BIAS.to_bits() + ((!code & 0x7F) << 19)) - BIAS;
-    f32::from_bits(magnitude.to_bits() | (!code & 0x80) << 24)
+    f32::from_bits(BIAS.to_bits() + ((!code & 0x7F) << 19)) - BIAS
+}
+
+#[inline(always)]
+fn expand_code(code: u32) -> f32 {
+    f32::from_bits(expand_magnitude(code).to_bits() | (!code & 0x80) << 24)
 }
 
 /// Returns the even and the odd samples.
@@ -69,10 +73,19 @@ fn compute_mean<const LENGTH: usize>(mut get_value: impl FnMut(usize) -> f32) ->
 /// Returns the level of `frame`.
 #[multiversion(targets("x86_64+avx2"))]
 pub fn measure_frame_level(frame: &Frame) -> Level {
-    let [even, odd] = expand_frame(frame);
-    level_from_power(
-        compute_mean::<PAIR_COUNT>(|index| even[index].powi(2) + odd[index].powi(2)) / 2.0,
-    )
+    // Many independent sums hide the latency of an addition.
+    let mut sums = [0.0; 32];
+    for codes in frame.as_chunks::<32>().0 {
+        for lane in 0..32 {
+            sums[lane] += expand_magnitude(codes[lane].into()).powi(2);
+        }
+    }
+    for width in [16, 8, 4, 2, 1] {
+        for lane in 0..width {
+            sums[lane] += sums[lane + width];
+        }
+    }
+    level_from_power(sums[0] / FRAME_BYTES as f32)
 }
 
 /// Runs a Haar filter bank: each stage measures the differences of samples and passes on their sums.
@@ -92,10 +105,10 @@ pub(super) fn measure_band_powers(frame: &Frame) -> BandPowers {
 #[inline(always)]
 fn split_band<const LENGTH: usize>(left: &[f32], right: &[f32]) -> ([f32; LENGTH], f32) {
     let mut sums = [0.0; LENGTH];
-    let power = compute_mean::<LENGTH>(|index| {
+    for index in 0..LENGTH {
         sums[index] = left[index] + right[index];
-        (left[index] - right[index]).powi(2)
-    });
+    }
+    let power = compute_mean::<LENGTH>(|index| (left[index] - right[index]).powi(2));
     (sums, power)
 }
 
