@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 
-use procfs::WithCurrentSystemInfo;
 use procfs::process::Process;
 use serde::Serialize;
 
@@ -19,7 +18,7 @@ pub struct RoleUsage {
     pub process_count: u32,
     /// User plus system time since the start.
     pub cpu_seconds: f64,
-    /// Resident memory. The binary's shared pages count once for each process.
+    /// Resident memory, without the mapped files that processes share.
     pub resident_bytes: u64,
     /// Open file descriptors.
     pub descriptor_count: u64,
@@ -64,7 +63,9 @@ impl LocalCluster {
                 .sum::<u64>();
             if let Some(process) = pid.and_then(|pid| Process::new(pid as i32).ok()) {
                 role.process_count += 1;
-                role.resident_bytes += process.stat().map_or(0, |stat| stat.rss_bytes().get());
+                role.resident_bytes += (process.statm()).map_or(0, |pages| {
+                    (pages.resident - pages.shared) * procfs::page_size()
+                });
                 role.descriptor_count += process.fd_count().unwrap_or(0) as u64;
             }
         }

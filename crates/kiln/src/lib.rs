@@ -3,6 +3,7 @@
 mod application;
 mod commands;
 mod heap;
+mod huge_text;
 mod nodes;
 mod process;
 

@@ -77,6 +77,7 @@ impl NodeArguments {
             );
         };
         config.assign_archive_id()?;
+        _ = crate::huge_text::request_huge_text();
         if std::env::var_os("KILN_SUPERVISOR_PID").is_some()
             && let Err(error) = config.save_startup_settings(&spec)
         {
