@@ -14,10 +14,13 @@ use kiln_protocol::Timestamp;
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// With three, two stalled cores leave one standby running.
-const MAX_STANDBY_COUNT: usize = 3;
-/// How overdue an iteration is when a standby runs it. This hides in the 40 ms that a caller does not hear.
-const TAKEOVER_DELAY: Duration = Duration::from_millis(12);
+/// How overdue an iteration is when each standby runs it, within the 40 ms that a caller does not hear.
+/// With three standbys, two stalled cores leave one running. A longer delay takes fewer wake-ups.
+const TAKEOVER_DELAYS: [Duration; 3] = [
+    Duration::from_millis(12),
+    Duration::from_millis(18),
+    Duration::from_millis(24),
+];
 /// The same for the standby that ran the previous iteration. It lets a recovered primary go first.
 const CONTINUATION_DELAY: Duration = Duration::from_millis(1);
 /// The longest sleep of a standby, which ends an idle loop's first stall.
@@ -73,8 +76,11 @@ pub(super) fn run_with_standbys(
     thread::scope(|scope| {
         let _guard = FinishGuard(&shared.is_finished);
         for (index, cores) in core_sets.iter().enumerate() {
+            let shared = &shared;
             let builder = thread::Builder::new().name(format!("standby-{index}"));
-            builder.spawn_scoped(scope, || shared.run_standby(cores))?;
+            builder.spawn_scoped(scope, move || {
+                shared.run_standby(cores, TAKEOVER_DELAYS[index])
+            })?;
         }
         shared.run_primary(sleep);
         anyhow::Ok(())
@@ -102,7 +108,7 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
         while !self.is_finished() {
             // A blocked thread can be handed the lock while its core is stalled.
             let Some(mut state) = self.state.try_lock() else {
-                sleep(CONTINUATION_DELAY);
+                sleep(TAKEOVER_DELAYS[0]);
                 continue;
             };
             if state.due_at <= read_clock() {
@@ -114,7 +120,7 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
         }
     }
 
-    fn run_standby(&self, cores: &CpuSet) {
+    fn run_standby(&self, cores: &CpuSet, takeover_delay: Duration) {
         let _guard = FinishGuard(&self.is_finished);
         if let Err(error) = sched_setaffinity(None, cores) {
             tracing::warn!(%error, "cannot pin a standby thread, so it may stall with the primary");
@@ -125,7 +131,7 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
             let (due_at, now) = (read_due_time(), read_clock());
             let delay = match own_due_at == Some(due_at) {
                 true => CONTINUATION_DELAY,
-                false => TAKEOVER_DELAY,
+                false => takeover_delay,
             };
             if now < due_at + delay {
                 thread::sleep((due_at + delay - now).min(IDLE_INTERVAL));
@@ -136,7 +142,7 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
                     own_due_at = Some(read_due_time());
                 }
             } else {
-                thread::sleep(TAKEOVER_DELAY);
+                thread::sleep(takeover_delay);
             }
         }
     }
@@ -168,7 +174,7 @@ fn partition_cores(allowed_cores: &CpuSet) -> Vec<CpuSet> {
     if core_count < 2 {
         return Vec::new();
     }
-    let mut sets = vec![CpuSet::new(); core_count.min(MAX_STANDBY_COUNT)];
+    let mut sets = vec![CpuSet::new(); core_count.min(TAKEOVER_DELAYS.len())];
     let cores = (0..CpuSet::MAX_CPU).filter(|core| allowed_cores.is_set(*core));
     for (position, core) in cores.enumerate() {
         let set_index = position * sets.len() / core_count;
@@ -233,7 +239,7 @@ mod tests {
     #[test]
     fn idle_iteration_waits_for_the_primary_and_its_error_ends_the_loop() {
         let mut iteration_count = 0;
-        let sleep = |_| thread::sleep(IDLE_INTERVAL + 2 * TAKEOVER_DELAY);
+        let sleep = |_| thread::sleep(IDLE_INTERVAL + TAKEOVER_DELAYS[2]);
         let result = run_with_standbys(sleep, |usage| {
             assert_eq!(usage.standby_iteration_count, 0);
             iteration_count += 1;

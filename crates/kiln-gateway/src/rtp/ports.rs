@@ -295,7 +295,7 @@ impl PortPool {
             registry.register(&mut rtp_socket, rtp_token, Interest::READABLE)?;
             registry.register(&mut rtcp_socket, rtcp_token, Interest::READABLE)?;
             SockRef::from(&rtp_socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-            let ring_counters = (self.ring.as_mut())
+            let ring_counters = (self.ring.as_ref())
                 .map(|ring| ring.attach_socket(&rtp_socket))
                 .transpose()?;
             self.indexes_by_number.insert(number, index as u16);

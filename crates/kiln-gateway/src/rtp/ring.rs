@@ -11,16 +11,15 @@ mod tests;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use anyhow::Context;
-use aya::maps::{Array, MapData, RingBuf};
-use aya::programs::SocketFilter;
-use aya::{Ebpf, EbpfLoader};
+use aya::maps::{Array, IterableMap, Map, MapData, RingBuf};
+use aya_obj::generated::bpf_map_type::BPF_MAP_TYPE_RINGBUF;
 use mio::net::UdpSocket;
 use parking_lot::Mutex;
 
-use self::filter::{IP_PREFIX_BYTES, MAP_NAMES, PROGRAM_NAME, RECORD_BYTES, RING_BYTES};
+use self::filter::{Filter, IP_PREFIX_BYTES, RECORD_BYTES, RING_BYTES};
 
 const UDP_HEADER_BYTES: usize = 8;
 const MAX_RECORD_COUNT: usize = RING_BYTES / RECORD_BYTES[0];
@@ -33,7 +32,7 @@ const PREFETCH_DISTANCE_BYTES: usize = 2048;
 type Counters = Arc<Mutex<Array<MapData, [u32; 2]>>>;
 
 pub(super) struct PacketRing {
-    object: Ebpf,
+    filter: Filter,
     records: RingBuf<MapData>,
     counters: Counters,
     /// The sockets report an IPv4 source as a mapped address.
@@ -43,25 +42,25 @@ pub(super) struct PacketRing {
 impl PacketRing {
     /// Loads the filter for sockets on `local_ip`. This needs Linux 5.8 and `CAP_BPF`.
     pub fn load(local_ip: IpAddr) -> anyhow::Result<Self> {
-        let mut object = EbpfLoader::new().load(&filter::build_object()?)?;
-        get_filter(&mut object).load()?;
-        let [counters, records] =
-            MAP_NAMES.map(|name| object.take_map(name).context("the filter lacks a map"));
+        let counters = Array::create(1 << 16, 0)?;
+        let definition =
+            aya_obj::Map::new_from_params(BPF_MAP_TYPE_RINGBUF as u32, 0, 0, RING_BYTES as u32, 0);
+        let records = MapData::create(definition, "kiln_rtp", None)?;
         Ok(Self {
-            object,
-            records: records?.try_into()?,
-            counters: Arc::new(Mutex::new(counters?.try_into()?)),
+            filter: Filter::load([counters.map().fd().as_fd(), records.fd().as_fd()])?,
+            records: Map::RingBuf(records).try_into()?,
+            counters: Arc::new(Mutex::new(counters)),
             is_ipv6: local_ip.is_ipv6(),
         })
     }
 
     /// Sends the packets of `socket`, whose port must be even, to the ring.
-    pub fn attach_socket(&mut self, socket: &UdpSocket) -> io::Result<PortCounters> {
+    pub fn attach_socket(&self, socket: &UdpSocket) -> io::Result<PortCounters> {
         let port = u32::from(socket.local_addr()?.port());
         for index in [port, port + 1] {
             (self.counters.lock().set(index, [0; 2], 0)).map_err(io::Error::other)?;
         }
-        (get_filter(&mut self.object).attach(socket)).map_err(io::Error::other)?;
+        self.filter.attach_socket(socket)?;
         Ok(PortCounters {
             counters: self.counters.clone(),
             port,
@@ -81,11 +80,6 @@ impl PacketRing {
             }
         }
     }
-}
-
-fn get_filter(object: &mut Ebpf) -> &mut SocketFilter {
-    let program = object.program_mut(PROGRAM_NAME);
-    (program.and_then(|program| program.try_into().ok())).expect("the object has this filter")
 }
 
 #[inline]

@@ -54,9 +54,13 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start() -> Self {
+        let mut settings = Settings::default();
+        // Loading the ring's filter takes a kernel-wide lock, which a hundred gateways on busy CPUs
+        // would wait for. `packet_paths` tests these two.
+        (settings.sip.packet_ring, settings.sip.raw_socket) = (false, false);
         let mut cluster = Self {
             zone: 0,
-            settings: Settings::default(),
+            settings,
             state: Arc::default(),
             seeds: Vec::new(),
             id: ClusterId {

@@ -62,7 +62,7 @@ fn wait_for_handover(target: &Gateway) {
     wait_until(|| target.node.get_status().gauges["carrier_calls"] == 1.0);
 }
 
-fn create_srtp_context(description: &str) -> Context {
+pub fn create_srtp_context(description: &str) -> Context {
     let key = STANDARD
         .decode_to_vec(find_line(
             description,

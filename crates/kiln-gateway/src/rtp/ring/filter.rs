@@ -1,14 +1,12 @@
 //! Assembles the eBPF socket filter at start-up, so that a build needs no BPF compiler.
 
-use object::write::{Object, Relocation, Symbol, SymbolSection};
-use object::{
-    Architecture, BinaryFormat, Endianness, RelocationFlags, SectionKind, SymbolFlags, SymbolKind,
-    SymbolScope,
-};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+
+use aya_obj::generated::{BPF_PSEUDO_MAP_FD, SO_ATTACH_BPF, bpf_attr, bpf_cmd, bpf_prog_type};
+use nix::libc;
 use rbpf::ebpf::{INSN_SIZE, LD_DW_IMM};
 
-pub(super) const PROGRAM_NAME: &str = "kiln_rtp";
-pub(super) const MAP_NAMES: [&str; 2] = ["counters", "records"];
 /// About 80 ms of 2,000 calls. A larger ring would only occupy more of the cache.
 pub(super) const RING_BYTES: usize = 2 << 20;
 /// A record is this much of the IP header, then the UDP header, the payload and unused bytes.
@@ -16,15 +14,8 @@ pub(super) const IP_PREFIX_BYTES: usize = 24;
 /// The verifier needs constant sizes. With the ring's 8-byte header, these fill whole cache lines.
 /// The first holds 20 ms of SRTP, and the second 40 ms.
 pub(super) const RECORD_BYTES: [usize; 2] = [248, 504];
-const ARRAY_MAP_TYPE: u32 = 2;
-const RING_MAP_TYPE: u32 = 27;
-/// The type, key size, value size, length and flags of each of [`MAP_NAMES`].
-const MAP_DEFINITIONS: [[u32; 5]; 2] = [
-    [ARRAY_MAP_TYPE, 4, 8, 1 << 16, 0],
-    [RING_MAP_TYPE, 0, 0, RING_BYTES as u32, 0],
-];
 
-/// `lddw` takes an index into [`MAP_NAMES`]. The result is the number of bytes that the socket queues.
+/// `lddw` takes 0 for the counters and 1 for the ring. The result is the number of bytes that the socket queues.
 fn build_source() -> String {
     let [small_bytes, large_bytes] = RECORD_BYTES;
     let [max_small_length, max_length] = RECORD_BYTES.map(|bytes| bytes - IP_PREFIX_BYTES);
@@ -105,51 +96,52 @@ fn build_source() -> String {
     )
 }
 
-/// Returns the filter and its maps as an ELF object.
-pub(super) fn build_object() -> anyhow::Result<Vec<u8>> {
-    let source: String = (build_source().lines())
-        .flat_map(|line| [line.split(';').next().unwrap_or_default(), "\n"])
-        .collect();
-    let code = rbpf::assembler::assemble(&source).map_err(anyhow::Error::msg)?;
-    let mut object = Object::new(BinaryFormat::Elf, Architecture::Bpf, Endianness::Little);
-    let code_section = object.add_section(Vec::new(), b"socket".into(), SectionKind::Text);
-    let map_section = object.add_section(Vec::new(), b"maps".into(), SectionKind::Data);
-    let license_section = object.add_section(Vec::new(), b"license".into(), SectionKind::Data);
-    object.set_section_data(
-        license_section,
-        concat!(env!("CARGO_PKG_LICENSE"), "\0").as_bytes(),
-        1,
-    );
-    let mut add_symbol = |name: &str, kind, section, data: &[u8]| {
-        let symbol = Symbol {
-            name: name.into(),
-            value: object.append_section_data(section, data, 4),
-            size: data.len() as u64,
-            kind,
-            scope: SymbolScope::Dynamic,
-            weak: false,
-            section: SymbolSection::Section(section),
-            flags: SymbolFlags::None,
-        };
-        object.add_symbol(symbol)
-    };
-    add_symbol(PROGRAM_NAME, SymbolKind::Text, code_section, &code);
-    let map_symbols = [0, 1].map(|index| {
-        let definition = MAP_DEFINITIONS[index].map(u32::to_le_bytes).concat();
-        add_symbol(MAP_NAMES[index], SymbolKind::Data, map_section, &definition)
-    });
-    for (index, instruction) in code.chunks(INSN_SIZE).enumerate() {
-        if let [LD_DW_IMM, _, _, _, map_index, ..] = *instruction {
-            let relocation = Relocation {
-                offset: (index * INSN_SIZE) as u64,
-                symbol: map_symbols[usize::from(map_index)],
-                addend: 0,
-                flags: RelocationFlags::Elf {
-                    r_type: object::elf::R_BPF_64_64,
-                },
-            };
-            object.add_relocation(code_section, relocation)?;
+/// The loaded program. `aya`'s loader is not used, because it parses 6 MB of the kernel's type information.
+pub(super) struct Filter(OwnedFd);
+
+impl Filter {
+    /// Loads the program for `maps`, which are the counters and the ring.
+    #[allow(unsafe_code)]
+    pub fn load(maps: [BorrowedFd; 2]) -> anyhow::Result<Self> {
+        let source: String = (build_source().lines())
+            .flat_map(|line| [line.split(';').next().unwrap_or_default(), "\n"])
+            .collect();
+        let mut code = rbpf::assembler::assemble(&source).map_err(anyhow::Error::msg)?;
+        for instruction in code.as_chunks_mut::<INSN_SIZE>().0 {
+            if let [LD_DW_IMM, registers, _, _, operand @ ..] = instruction {
+                *registers |= (BPF_PSEUDO_MAP_FD as u8) << 4;
+                *operand = maps[usize::from(operand[0])].as_raw_fd().to_le_bytes();
+            }
+        }
+        let license = concat!(env!("CARGO_PKG_LICENSE"), "\0");
+        // SAFETY: `bpf_attr` holds only integers. The kernel only reads it, `code` and `license`, and
+        // returns a descriptor that nothing else owns.
+        unsafe {
+            let mut attributes: bpf_attr = std::mem::zeroed();
+            let program = &mut attributes.__bindgen_anon_3;
+            program.prog_type = bpf_prog_type::BPF_PROG_TYPE_SOCKET_FILTER as u32;
+            program.insn_cnt = (code.len() / INSN_SIZE) as u32;
+            (program.insns, program.license) = (code.as_ptr() as u64, license.as_ptr() as u64);
+            let (command, length) = (bpf_cmd::BPF_PROG_LOAD as libc::c_int, size_of::<bpf_attr>());
+            let result = libc::syscall(libc::SYS_bpf, command, &raw mut attributes, length);
+            let descriptor = nix::errno::Errno::result(result).map_err(io::Error::from)?;
+            Ok(Self(OwnedFd::from_raw_fd(descriptor as libc::c_int)))
         }
     }
-    Ok(object.write()?)
+
+    #[allow(unsafe_code)]
+    pub fn attach_socket(&self, socket: impl AsFd) -> io::Result<()> {
+        let descriptor = self.0.as_raw_fd();
+        // SAFETY: the kernel only reads the bytes of `descriptor`.
+        let result = unsafe {
+            libc::setsockopt(
+                socket.as_fd().as_raw_fd(),
+                libc::SOL_SOCKET,
+                SO_ATTACH_BPF as libc::c_int,
+                (&raw const descriptor).cast(),
+                size_of_val(&descriptor) as libc::socklen_t,
+            )
+        };
+        Ok(nix::errno::Errno::result(result).map(drop)?)
+    }
 }
