@@ -37,7 +37,7 @@ pub enum Verdict {
     Unclear(Defect),
     /// The caller approved, and can still withdraw.
     Holding {
-        /// The caller frame at which the hold ends, once the announcement has played.
+        /// The caller frame at which the hold ends, once the announcement has reached the caller.
         end_frame: Option<u32>,
     },
     /// The caller approved, and the only defect is that the call ended in the hold.
@@ -65,6 +65,8 @@ pub enum Defect {
     UnheardTerms,
     /// The answer's level or pitch differs clearly from that of the caller's earlier speech.
     OtherVoice,
+    /// Nothing shows that the terms arrived, and the answer does not repeat their amount.
+    MissingAmount,
 }
 
 /// Decides whether `evidence` shows consent.
@@ -98,6 +100,9 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
         .or(evidence.is_answer_echo.then_some(Defect::Echo))
         .or(is_from_other_voice(answer).then_some(Defect::OtherVoice))
         .or_else(|| find_audio_defect(evidence, answer))
+        .or(request
+            .is_some_and(|request| lacks_amount(request, answer))
+            .then_some(Defect::MissingAmount))
     {
         return Verdict::Unclear(defect);
     } else if evidence.is_line_closed && evidence.key_request_turn_count.is_none() {
@@ -107,8 +112,8 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
     // A later turn may be the rest of the answer, as in "yes ... please".
     let min_end_frame =
         turns.last().unwrap_or(answer).frames.end + hold_frame_count + MAX_TIMING_ERROR_FRAMES;
-    let end_frame = match (evidence.key_request_turn_count, request) {
-        (Some(turn_count), _) => {
+    let end_frame = match evidence.key_request_turn_count {
+        Some(turn_count) => {
             let mut later_turns = turns[turn_count..].iter();
             match later_turns.rfind(|turn| turn.class == PhraseClass::Approval) {
                 Some(confirmation) if is_from_other_voice(confirmation) => {
@@ -120,9 +125,8 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
                 None => return Verdict::Unclear(Defect::MissingAudio),
             }
         }
-        (None, Some(request)) => (request.announcement_end_frame)
+        None => (evidence.arrival_frame)
             .map(|frame| min_end_frame.max(frame + SECOND_FRAMES + MAX_TIMING_ERROR_FRAMES)),
-        (None, None) => Some(min_end_frame),
     };
     if !evidence.is_turn_open && end_frame.is_some_and(|frame| frame < confirmed_end_frame) {
         Verdict::Approved
@@ -138,14 +142,18 @@ pub fn decide_text(script: &Script, turns: &[&str]) -> Verdict {
     evidence.request = Some(Request {
         terms_end_frame: Some(0),
         end_frame: Some(0),
-        announcement_end_frame: Some(0),
         ..Default::default()
     });
+    evidence.arrival_frame = Some(0);
     for text in turns {
         evidence.add_words(text.split_whitespace(), false, SECOND_FRAMES..SECOND_FRAMES);
         evidence.is_turn_open = false;
     }
     decide(&evidence, 0, u32::MAX)
+}
+
+fn lacks_amount(request: &Request, answer: &Turn) -> bool {
+    request.asks_amount && !answer.has_amount
 }
 
 fn is_from_other_voice(turn: &Turn) -> bool {
@@ -154,13 +162,11 @@ fn is_from_other_voice(turn: &Turn) -> bool {
 
 pub(crate) fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Defect> {
     let first_frame = answer.frames.start;
-    let is_echo = || {
-        let words = split_words(&answer.text);
+    let words = split_words(&answer.text);
+    let is_echo_of = |played_words: &[String], end_frame: Option<u32>| {
         answer.keys.is_empty()
-            && request
-                .last_words
-                .windows(words.len().max(1))
-                .any(|run| run == words)
+            && end_frame.is_none_or(|frame| first_frame < frame + SECOND_FRAMES)
+            && (played_words.windows(words.len().max(1))).any(|run| run == words)
     };
     // Words may be the rest of a lost objection, or acknowledge that it seems to have worked.
     let may_continue_lost_words =
@@ -174,10 +180,8 @@ pub(crate) fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Def
         .is_some_and(|frame| frame <= first_frame)
     {
         Some(Defect::OtherAudio)
-    } else if request
-        .end_frame
-        .is_none_or(|frame| first_frame < frame + SECOND_FRAMES)
-        && is_echo()
+    } else if is_echo_of(&request.question_words, request.end_frame)
+        || is_echo_of(&request.last_words, request.terms_end_frame)
     {
         Some(Defect::Echo)
     } else {
@@ -288,6 +292,7 @@ pub fn can_omit_terms(evidence: &Evidence) -> bool {
             answer.class == PhraseClass::Approval
                 && !evidence.is_answer_echo
                 && !is_from_other_voice(answer)
+                && !lacks_amount(request, answer)
                 && find_timing_defect(request, answer).is_none()
                 && !may_hide_terms(request, early_losses.clone())
                 && !exceeds_loss_limit(early_losses, MAX_LOST_FRAMES_WITH_KEY)

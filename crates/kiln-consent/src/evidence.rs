@@ -14,7 +14,7 @@ use crate::grammar::split_words;
 use crate::{Defect, Grammar, PhraseClass, Script, Template, to_frame_count};
 
 /// The key that [`Template::KeyQuestion`] invites.
-const APPROVAL_KEY: char = '1';
+const APPROVAL_KEY: &str = "1";
 /// A shorter sound, such as the start of a key's tone, cannot be a word.
 const MIN_WORD_FRAMES: u32 = to_frame_count(60);
 /// Words of the terms that may have played in the second before a timely answer.
@@ -35,6 +35,8 @@ pub struct Turn {
     pub has_unknown_word: bool,
     /// Some of `text` does not sound like the caller.
     pub has_other_voice: bool,
+    /// The request asked for the amount, and `text` or `keys` has it.
+    pub has_amount: bool,
 }
 
 /// The playout of a request. Each frame is an index in the caller's frames.
@@ -42,8 +44,10 @@ pub struct Turn {
 pub(crate) struct Request {
     /// The turn and the step whose reply ends with the request.
     pub step_id: (u32, u32),
-    /// The words of that reply before the terms.
-    pub preface_word_count: u32,
+    /// The words of that reply up to the end of the terms.
+    pub terms_word_count: u32,
+    /// The last word of the terms is queued, so later audio follows it.
+    pub are_terms_queued: bool,
     pub start_frame: u32,
     /// No word of the terms played before this.
     pub terms_start_frame: u32,
@@ -51,10 +55,13 @@ pub(crate) struct Request {
     /// The end of the terms of an earlier request, if this one has another sentence in their place.
     pub earlier_terms_end_frame: Option<u32>,
     pub end_frame: Option<u32>,
-    /// When other audio first started after the terms.
+    /// No other audio after the terms played before this.
     pub other_audio_frame: Option<u32>,
+    /// The last words of the terms, and the question.
     pub last_words: Vec<String>,
+    pub question_words: Vec<String>,
     pub invites_key: bool,
+    pub asks_amount: bool,
     pub announcement_end_frame: Option<u32>,
 }
 
@@ -65,10 +72,13 @@ pub struct Evidence {
     id: ActionId,
     grammar: Grammar,
     terms: String,
+    amount: String,
     /// `None` if the agent asked in its own words and judged the answer itself.
     pub(crate) request: Option<Request>,
     /// Without `request`, the end of the turn before the agent's question.
     pub(crate) question_start_frame: Option<u32>,
+    /// By this frame, the audio that ends at [`Self::get_last_sent_frame`] had reached the caller.
+    pub(crate) arrival_frame: Option<u32>,
     /// The answer, then the turns in the hold.
     pub(crate) turns: Vec<Turn>,
     /// No step has committed the last of `turns`.
@@ -92,7 +102,9 @@ impl Evidence {
             id,
             grammar: grammar.clone(),
             terms,
+            amount: String::new(),
             request,
+            arrival_frame: None,
             question_start_frame: None,
             turns: Vec::new(),
             is_turn_open: false,
@@ -109,12 +121,11 @@ impl Evidence {
 
     /// Starts the evidence of action `id`. Apply the record that planned it, and all later ones.
     pub fn for_request(id: ActionId, script: &Script) -> Self {
-        Self::new(
-            id,
-            script.get_grammar(),
-            script.render(Template::Terms),
-            Some(Request::default()),
-        )
+        let terms = script.render(Template::Terms);
+        Self {
+            amount: script.get_amount().unwrap_or_default().into(),
+            ..Self::new(id, script.get_grammar(), terms, Some(Request::default()))
+        }
     }
 
     /// The same for an action with `needs_hold`, whose agent took the turn of `step` for approval.
@@ -133,8 +144,14 @@ impl Evidence {
             class: PhraseClass::Approval,
             has_unknown_word: false,
             has_other_voice: false,
+            has_amount: false,
         });
         evidence
+    }
+
+    /// Returns the rendered terms.
+    pub fn get_terms(&self) -> &str {
+        &self.terms
     }
 
     /// Returns the caller's turns since the request.
@@ -165,11 +182,30 @@ impl Evidence {
         }
     }
 
+    /// Returns a frame by which the client had released the announcement, or an agent's own question.
+    pub fn get_last_sent_frame(&self) -> Option<u32> {
+        match &self.request {
+            Some(request) => request.announcement_end_frame,
+            None => self.get_terms_end_frame(),
+        }
+    }
+
+    /// Returns whether the audio that ends at [`Self::get_last_sent_frame`] has reached the caller.
+    pub fn has_audio_arrived(&self) -> bool {
+        self.arrival_frame.is_some()
+    }
+
     /// Returns whether the caller was invited to approve with the key.
     pub fn invites_key(&self) -> bool {
         self.request
             .as_ref()
             .is_some_and(|request| request.invites_key)
+    }
+
+    /// Returns whether the answer must say or key the amount, and the caller has yet to finish it.
+    pub fn asks_amount(&self) -> bool {
+        self.turns.len() <= usize::from(self.is_turn_open)
+            && (self.request.as_ref()).is_some_and(|request| request.asks_amount)
     }
 
     /// Returns whether a key has followed the last request to confirm the hold's silence.
@@ -190,26 +226,30 @@ impl Evidence {
                     ConsentMark::Question => &mut request.end_frame,
                     ConsentMark::Announcement => &mut request.announcement_end_frame,
                 } = Some(frame);
+                request.terms_start_frame =
+                    (played.terms_start_frame).unwrap_or(request.terms_start_frame);
+            }
+            (Some(Kind::ConsentArrived(arrived)), _) if arrived.id == self.id => {
+                self.arrival_frame = Some(frame)
             }
             (Some(Kind::SegmentStarted(segment)), Some(request))
-                if segment.is_fixed_prompt && request.terms_end_frame.is_some() =>
+                if segment.is_fixed_prompt
+                    && (request.are_terms_queued || request.terms_end_frame.is_some()) =>
             {
                 request.other_audio_frame.get_or_insert(frame);
             }
             (Some(Kind::SegmentStarted(segment)), Some(request))
-                if segment.turn.zip(segment.step) == Some(request.step_id)
-                    && segment.first_word_index() <= request.preface_word_count
-                    && request.earlier_terms_end_frame.is_none()
-                    && request.terms_end_frame.is_none() =>
+                if segment.turn.zip(segment.step) == Some(request.step_id) =>
             {
-                let word_count = request.preface_word_count - segment.first_word_index();
-                let frame_counts = segment.word_frame_counts.iter().take(word_count as usize);
-                request.terms_start_frame = frame + frame_counts.sum::<u32>();
+                let word_count = segment.word_frame_counts.len() as u32;
+                request.are_terms_queued =
+                    segment.first_word_index() + word_count >= request.terms_word_count;
             }
-            (Some(Kind::EpochRaised(raised)), Some(request))
-                if raised.cause() == EpochCause::StageFailure && request.end_frame.is_none() =>
-            {
-                request.terms_end_frame = None
+            (Some(Kind::EpochRaised(raised)), Some(request)) => {
+                request.are_terms_queued = false;
+                if raised.cause() == EpochCause::StageFailure && request.end_frame.is_none() {
+                    request.terms_end_frame = None;
+                }
             }
             (Some(Kind::AudioMissing(missing)), _) => self
                 .missing
@@ -258,23 +298,25 @@ impl Evidence {
                                 .is_none_or(|defect| defect == Defect::EarlyAnswer)
                     });
                 let words: Vec<_> = step.reply.split(' ').collect();
-                let first_index = (words.len())
-                    .saturating_sub(consent.question_word_count as usize + ECHOED_TERMS_WORD_COUNT);
+                let question_index =
+                    (words.len()).saturating_sub(consent.question_word_count as usize);
+                let first_index = question_index.saturating_sub(ECHOED_TERMS_WORD_COUNT);
                 *request = Request {
                     step_id: (step.turn, step.step),
-                    preface_word_count: (words.len() as u32).saturating_sub(
-                        consent.question_word_count + self.terms.split(' ').count() as u32,
-                    ),
+                    terms_word_count: question_index as u32,
                     start_frame: frame,
                     terms_start_frame: frame,
                     earlier_terms_end_frame: (request.earlier_terms_end_frame)
                         .or(request.terms_end_frame)
                         .filter(|_| consent.omits_terms()),
                     last_words: split_words(&words[first_index..].join(" ")),
+                    question_words: split_words(&words[question_index..].join(" ")),
                     invites_key: consent.invites_key,
+                    asks_amount: consent.asks_amount(),
                     ..Default::default()
                 };
                 self.turns.clear();
+                self.arrival_frame = None;
                 (self.is_turn_open, self.is_answer_echo) = (false, false);
                 self.missing.clear();
                 self.has_failed_source = false;
@@ -284,7 +326,9 @@ impl Evidence {
                 request.invites_key = true;
                 self.key_request_turn_count = Some(self.turns.len());
             }
-            ConsentStepKind::Announcement => request.announcement_end_frame = None,
+            ConsentStepKind::Announcement => {
+                (request.announcement_end_frame, self.arrival_frame) = (None, None)
+            }
             ConsentStepKind::Acknowledgement | ConsentStepKind::Transfer => {}
         }
     }
@@ -326,6 +370,7 @@ impl Evidence {
             class: PhraseClass::Other,
             has_unknown_word: false,
             has_other_voice: false,
+            has_amount: false,
         });
         turn.frames = turn.frames.start.min(frames.start)..turn.frames.end.max(frames.end);
         for word in words {
@@ -336,10 +381,20 @@ impl Evidence {
                 _ => turn.text.extend([" ", word]),
             }
         }
+        let asks_amount = (self.request.as_ref()).is_some_and(|request| request.asks_amount);
+        let spoken_class;
+        (spoken_class, turn.has_amount) = match asks_amount {
+            true => self.grammar.classify_with_amount(&turn.text, &self.amount),
+            false => (self.grammar.classify(&turn.text, &self.terms), false),
+        };
+        // A closing "#" may follow its keys in a turn of its own.
+        let keys = turn.keys.trim_end_matches('#');
+        let is_amount_keyed = asks_amount && self.amount.split('.').next() == Some(keys);
+        turn.has_amount |= is_amount_keyed;
         let is_invited_key =
-            self.invites_key() && turn.keys.trim_end_matches('#').chars().eq([APPROVAL_KEY]);
-        turn.class = match self.grammar.classify(&turn.text, &self.terms) {
-            class if turn.keys.is_empty() || class == PhraseClass::Refusal => class,
+            is_amount_keyed || (keys == APPROVAL_KEY && (self.invites_key() || asks_amount));
+        turn.class = match spoken_class {
+            class if keys.is_empty() || class == PhraseClass::Refusal => class,
             PhraseClass::Approval | PhraseClass::Courtesy if is_invited_key => {
                 PhraseClass::Approval
             }

@@ -3,6 +3,7 @@
 use kiln_protocol::dialogue::{ActionStatus, ConsentRequest};
 use serde_json::Value;
 
+use crate::grammar::split_words;
 use crate::{Grammar, GrammarError};
 
 /// Bounds the size of a plan's log record.
@@ -47,6 +48,10 @@ define_templates! {
     Question = "question", "Do you approve?";
     /// Replaces the question on a line that loses audio. It must invite key 1.
     KeyQuestion = "key_question", "To approve, press 1.";
+    /// Replaces the question where nothing shows that the terms arrived. It must ask for the argument `amount`.
+    AmountQuestion = "amount_question", "To approve, say or key the amount.";
+    /// The same on a line that loses audio.
+    AmountKeyQuestion = "amount_key_question", "To approve, key the amount, then press hash.";
     /// Answers the approval in about five words, while the caller can still withdraw. Required.
     Announcement = "announcement", "";
     /// Answers a refusal or a courtesy while the outcome is pending.
@@ -110,6 +115,7 @@ pub struct Script {
     templates: Vec<String>,
     arguments: Value,
     grammar: Grammar,
+    amount: Option<String>,
 }
 
 impl Script {
@@ -146,11 +152,27 @@ impl Script {
             Some(text) => Grammar::parse(text)?,
             None => Grammar::get_english().clone(),
         };
-        Ok(Self {
+        // A default sentence is English, which a replaced grammar cannot answer.
+        let can_say = |template: Template| {
+            request.grammar.is_none() || request.templates.contains_key(template.get_name())
+        };
+        let mut script = Self {
             templates,
             arguments,
             grammar,
-        })
+            amount: None,
+        };
+        let terms = split_words(&script.render(Template::Terms));
+        script.amount = (find_field(&script.arguments, "amount").as_deref())
+            .and_then(|amount| split_words(amount).into_iter().next())
+            .filter(|amount| amount.starts_with(|first: char| first.is_ascii_digit()))
+            .filter(|amount| terms.contains(amount) && can_say(Template::AmountQuestion));
+        Ok(script)
+    }
+
+    /// Returns the number that the caller can be asked to repeat: the argument `amount`, if the terms say it.
+    pub fn get_amount(&self) -> Option<&str> {
+        self.amount.as_deref()
     }
 
     /// Returns the grammar of the caller's answers.
@@ -173,18 +195,17 @@ impl Script {
             .unwrap_or(template.get_default().into())
     }
 
-    /// Renders the instruction, the terms and the question.
+    /// Renders the instruction, the terms and the question, or with `invites_key` the question for the key.
     pub fn render_request(&self, invites_key: bool) -> RenderedRequest {
-        self.render_question(&[Template::Instruction, Template::Terms], invites_key)
+        let question = match invites_key {
+            true => Template::KeyQuestion,
+            false => Template::Question,
+        };
+        self.render_question(&[Template::Instruction, Template::Terms], question)
     }
 
-    /// Renders the templates of `preface` and the question.
-    pub fn render_question(&self, preface: &[Template], invites_key: bool) -> RenderedRequest {
-        let question = if invites_key {
-            Template::KeyQuestion
-        } else {
-            Template::Question
-        };
+    /// Renders the templates of `preface` and `question`.
+    pub fn render_question(&self, preface: &[Template], question: Template) -> RenderedRequest {
         let parts = Vec::from_iter(
             preface
                 .iter()

@@ -8,7 +8,7 @@ use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{
-    ActionReleased, AudioMissing, ConsentPlayed, HoldCompleted, MissingCause, record::Kind,
+    ActionReleased, AudioMissing, HoldCompleted, MissingCause, record::Kind,
 };
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
 
@@ -65,14 +65,6 @@ impl Call {
         }
     }
 
-    /// Notes that the next frame reports a loss of the agent's audio.
-    #[cold]
-    pub(super) fn record_playout_loss(&mut self) {
-        let index = self.line.frame_count;
-        self.consents.losses.unlogged_playout_loss = Some(index..index);
-        self.wakeup.wake_at_frame(0);
-    }
-
     fn log_missing_audio(
         &mut self,
         frames: Range<u32>,
@@ -113,7 +105,7 @@ impl Call {
                 context,
             );
         }
-        if (self.consents.pending.iter()).any(|consent| self.is_playout_report_due(consent)) {
+        if (self.consents.pending.iter()).any(|consent| self.has_unreported_terms(consent)) {
             self.log_missing_audio(frame_count..frame_count, MissingCause::Playout, context);
         }
         let truncated_sound = (self.recognizer.iter_pending())
@@ -192,21 +184,8 @@ impl Call {
         let frame_count = self.line.frame_count;
         self.check_answer_after_playout();
         self.log_losses(frame_count, context);
-        while let Some(pending) = self.consents.speech.get_next_mark()
-            && self.history.replies.iter().any(|reply| {
-                reply.id == pending.step_id
-                    && reply.count_heard_words(self.playout.played) >= pending.word_count
-            })
-        {
-            let played = ConsentPlayed {
-                id: pending.action_id,
-                mark: pending.mark.into(),
-                terms_start_frame: None,
-            };
-            self.append_record(Kind::ConsentPlayed(played), context);
-        }
-        if self.consents.speech.get_next_mark().is_some() || self.consents.losses.has_unlogged_run()
-        {
+        self.log_playout(context);
+        if self.consents.losses.has_unlogged_run() {
             self.wakeup.wake_at_frame(frame_count + 1);
         }
         if !self.phase.is_line_closed() || self.recognizer.is_idle() {
@@ -242,8 +221,7 @@ impl Call {
 
     pub(super) fn decide_consent(&self, consent: &PendingConsent, context: &Context) -> Verdict {
         let is_complete = self.recognizer.is_caller_silent()
-            && self.has_playout_caught_up()
-            && !self.is_playout_report_due(consent)
+            && self.consents.playout.has_caught_up(self.line.frame_count)
             && self.client == Client::Streaming
             && self.phase == Phase::Talking;
         kiln_consent::decide(
@@ -316,12 +294,14 @@ impl Call {
                 Verdict::Approved => return Some(Kind::HoldCompleted(HoldCompleted { id })),
                 Verdict::Holding {
                     end_frame: Some(frame),
-                } if !(is_agent_judged
-                    && (self.is_confirmation_overdue(frame)
-                        || self.is_playout_report_overdue(consent))) =>
-                {
+                } if !(is_agent_judged && self.is_confirmation_overdue(frame)) => {
                     self.wakeup
                         .wake_at_frame(frame.max(self.line.frame_count) + 1);
+                    return None;
+                }
+                Verdict::Holding { end_frame: None }
+                    if !self.is_playout_report_overdue(consent) =>
+                {
                     return None;
                 }
                 _ if is_agent_judged && !self.phase.is_line_closed() => ActionStatus::Withdrawn,

@@ -4,6 +4,7 @@
 //! interrupted and restored like any other.
 
 use kiln_consent::{PhraseClass, Script, Template, Verdict, can_omit_terms, is_question_void};
+use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::{ActionResult, ActionStatus, StepInput};
 use kiln_protocol::record::{ConsentStep, ConsentStepKind, EpochCause, record::Kind};
 
@@ -12,7 +13,7 @@ use super::turn::OpenTurn;
 use crate::Context;
 use crate::consent::{PendingConsent, Stage, TemplateReply};
 
-/// The wait after the invited key. It allows a closing "#".
+/// The wait after the invited key or the amount. It allows a closing "#".
 const KEY_WAIT_MS: u32 = 500;
 
 /// Who answers the caller's open turn.
@@ -63,7 +64,9 @@ impl Call {
                         ConsentStepKind::Request,
                     ));
                 }
-                Verdict::Holding { end_frame: None } => ConsentStepKind::Announcement,
+                Verdict::Holding { .. } if consent.evidence.get_last_sent_frame().is_none() => {
+                    ConsentStepKind::Announcement
+                }
                 _ => ConsentStepKind::Acknowledgement,
             }
         } else if consent
@@ -79,11 +82,17 @@ impl Call {
         } else {
             return Route::Agent;
         };
-        Route::Template(TemplateReply::new(consent.id, script, kind, false))
+        Route::Template(TemplateReply::new(
+            consent.id,
+            script,
+            kind,
+            false,
+            consent.playout_evidence,
+        ))
     }
 
     /// Adds to `turn` what an open request changes about it.
-    pub(super) fn apply_consent_to_turn(&self, turn: &mut OpenTurn, context: &Context) {
+    pub(super) fn apply_consent_to_turn(&mut self, turn: &mut OpenTurn, context: &Context) {
         let route = self.route_turn(context);
         let refusal_text = &self.consents.speech.refusal_text;
         if !refusal_text.is_empty() && route.get_consent_step().is_none() {
@@ -92,15 +101,21 @@ impl Call {
         if let Route::Withdraw(result) = route {
             turn.input.results.push(result);
         }
-        let answer = self
-            .consents
-            .find_controlling()
-            .and_then(|consent| consent.evidence.get_open_turn());
-        if answer
-            .is_some_and(|answer| answer.class == PhraseClass::Approval && answer.text.is_empty())
-            && turn.is_final
-        {
+        let Some(evidence) = (self.consents.find_controlling()).map(|consent| &consent.evidence)
+        else {
+            return;
+        };
+        // The invited key or the amount is complete, although a number usually may continue.
+        let is_complete = evidence.get_open_turn().is_some_and(|answer| {
+            answer.class == PhraseClass::Approval
+                && match evidence.asks_amount() {
+                    true => answer.has_amount,
+                    false => answer.text.is_empty(),
+                }
+        });
+        if is_complete && turn.is_final {
             turn.wait.duration_ms = turn.wait.duration_ms.min(KEY_WAIT_MS);
+            self.protected_until = Timestamp::ZERO;
         }
     }
 
@@ -132,16 +147,14 @@ impl Call {
                 self.raise_epoch(EpochCause::NextReply, context.now, context);
                 self.repeat_request(ConsentStepKind::Request, context)
             }
-            Some(Verdict::Holding { end_frame: Some(_) })
+            Some(Verdict::Holding { end_frame: None })
                 if consent.is_some_and(|consent| self.is_playout_report_overdue(consent)) =>
             {
                 self.repeat_request(ConsentStepKind::Request, context)
             }
             Some(Verdict::Holding {
                 end_frame: Some(frame),
-            }) if self.is_confirmation_overdue(frame)
-                && !consent.is_some_and(|consent| self.is_playout_report_due(consent)) =>
-            {
+            }) if self.is_confirmation_overdue(frame) => {
                 self.repeat_request(ConsentStepKind::KeyRequest, context)
             }
             _ => {}
@@ -199,13 +212,14 @@ impl Call {
                     || (consent.evidence.get_turns().iter()).any(|turn| turn.has_other_voice)
             }
         };
+        let playout_evidence = (self.consents.playout).select_evidence(self.line.frame_count);
         if kind == ConsentStepKind::Request
             && can_omit_terms(&consent.evidence)
-            && !self.is_playout_report_overdue(consent)
+            && playout_evidence == consent.playout_evidence
         {
-            return TemplateReply::without_terms(consent.id, script);
+            return TemplateReply::without_terms(consent.id, script, playout_evidence);
         }
-        let mut reply = TemplateReply::new(consent.id, script, kind, invites_key);
+        let mut reply = TemplateReply::new(consent.id, script, kind, invites_key, playout_evidence);
         if kind == ConsentStepKind::Request
             && let Some(preface) = self.find_unheard_preface(script)
         {

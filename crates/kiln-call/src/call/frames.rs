@@ -322,7 +322,7 @@ impl Call {
                 ends_in_digit: (utterance.words.last())
                     .and_then(|word| lexicon.is_number(&word.text).then_some(true)),
                 line_levels: self.recognizer.detector.save_levels(),
-                playout_report_frame: self.consents.losses.playout_report_frame,
+                playout_report_frame: self.consents.playout.report_frame,
                 voice,
                 is_other_voice: voice.and_then(|voice| {
                     self.consents

@@ -7,12 +7,11 @@
 mod attempt;
 mod closing_step;
 mod consent;
+mod consent_playout;
 mod consent_steps;
 mod ending;
 mod frames;
 mod media;
-mod playout_delay;
-mod playout_report;
 mod silence;
 mod speech;
 mod streaming;

@@ -22,12 +22,6 @@ pub(crate) struct Losses {
     pub unlogged_platform_loss: Option<Range<u32>>,
     /// The newest report that the carrier lost the agent's audio.
     pub unlogged_playout_loss: Option<Range<u32>>,
-    /// The recent runs of frames with `PLAYOUT_LATE`, in order.
-    pub late_playout_runs: Vec<Range<u32>>,
-    /// The last frame with `PLAYOUT_REPORTED`.
-    pub playout_report_frame: Option<u32>,
-    /// The last two reports were further apart than a hold can wait.
-    pub are_reports_rare: bool,
 }
 
 impl Losses {

@@ -5,6 +5,7 @@
 
 mod losses;
 mod pending;
+mod playout;
 mod rejections;
 mod sequence_client;
 mod speech;
@@ -14,12 +15,15 @@ use std::time::Duration;
 
 use kiln_consent::{Evidence, Script};
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus, Ending, Plan};
-use kiln_protocol::record::{ConsentStepKind, EpochCause, Record, StepCommitted, record::Kind};
+use kiln_protocol::record::{
+    ConsentStepKind, EpochCause, PlayoutEvidence, Record, StepCommitted, record::Kind,
+};
 use kiln_protocol::sequence::{Append, EntryKind};
 use kiln_protocol::{CallId, Timestamp};
 
 use self::losses::Losses;
 pub(crate) use self::pending::{PendingConsent, REFUSAL_GRACE, Stage};
+use self::playout::PlayoutMonitor;
 use self::rejections::Rejections;
 use self::sequence_client::SequenceClient;
 use self::speech::Speech;
@@ -32,6 +36,7 @@ pub(crate) struct Consents {
     call_id: CallId,
     pub pending: Vec<PendingConsent>,
     pub losses: Losses,
+    pub playout: PlayoutMonitor,
     pub speech: Speech,
     pub caller_voice: CallerVoice,
     pub rejections: Rejections,
@@ -50,6 +55,7 @@ impl Consents {
             call_id,
             pending: Vec::new(),
             losses: Losses::default(),
+            playout: PlayoutMonitor::default(),
             speech: Speech::default(),
             caller_voice: CallerVoice::default(),
             rejections: Rejections::default(),
@@ -74,6 +80,10 @@ impl Consents {
         self.pending
             .iter()
             .find(|consent| consent.controls_dialogue)
+    }
+
+    pub fn iter_deciding(&self) -> impl Iterator<Item = &PendingConsent> {
+        (self.pending.iter()).filter(|consent| consent.stage == Stage::Deciding)
     }
 
     /// Returns whether a later request, whose outcome may supersede it, follows the consent at `index`.
@@ -128,7 +138,14 @@ impl Consents {
             .speech
             .limit_requests(ConsentStepKind::Request, request.action.business_key());
         let invites_key = self.losses.is_line_unreliable(frame_count);
-        Ok(Some(TemplateReply::new(id, &script, kind, invites_key)))
+        let evidence = self.playout.select_evidence(frame_count);
+        Ok(Some(TemplateReply::new(
+            id,
+            &script,
+            kind,
+            invites_key,
+            evidence,
+        )))
     }
 
     /// Returns the next entry to store. A refusal overtakes a release but no retraction, and both a refusal and a
@@ -199,7 +216,8 @@ impl Consents {
     /// action that it parks.
     pub fn apply_record(&mut self, record: &Record, sound_end_frame: u32) -> Option<Action> {
         if let Some(Kind::StepCommitted(step)) = &record.kind {
-            self.add_step(step, sound_end_frame);
+            let line_evidence = self.playout.select_evidence(record.frame_count);
+            self.add_step(step, sound_end_frame, line_evidence);
         }
         for consent in &mut self.pending {
             // Once the agent speaks again, a "no" may answer another question.
@@ -218,7 +236,7 @@ impl Consents {
                 self.speech.add_refusal_words(&step.input.transcript)
             }
             Kind::UtteranceFinalized(utterance) => {
-                self.losses.playout_report_frame = utterance.playout_report_frame;
+                self.playout.report_frame = utterance.playout_report_frame;
                 // Another voice does not become the caller's by repeating its answer.
                 if let Some(voice) = utterance.voice
                     && !(utterance.is_other_voice() && self.needs_evidence())
@@ -226,6 +244,7 @@ impl Consents {
                     self.caller_voice.add_voice(voice);
                 }
             }
+            Kind::CallOpened(opened) => self.playout.declared_evidence = opened.playout_evidence(),
             Kind::LineClosed(_) => self.is_line_closed = true,
             Kind::TransferFailed(_) => self.speech.reset_request_count(),
             Kind::ConsentPlayed(_) => self.speech.advance_mark(),
@@ -265,7 +284,12 @@ impl Consents {
             && self.closing_step_count + 1 < MAX_CLOSING_STEP_COUNT
     }
 
-    fn add_step(&mut self, step: &StepCommitted, sound_end_frame: u32) {
+    fn add_step(
+        &mut self,
+        step: &StepCommitted,
+        sound_end_frame: u32,
+        line_evidence: PlayoutEvidence,
+    ) {
         let plan = &step.plan;
         // The first step after the line's end has any notifications. The agent has no part in that step.
         let is_notification_step =
@@ -319,8 +343,10 @@ impl Consents {
             } else if action.needs_hold {
                 self.remove_withdrawn(|earlier| has_same_effect(earlier, action));
                 let evidence = Evidence::for_hold(id, step, sound_end_frame);
-                self.pending
-                    .push(PendingConsent::new(id, action, evidence, None));
+                self.pending.push(PendingConsent {
+                    playout_evidence: line_evidence,
+                    ..PendingConsent::new(id, action, evidence, None)
+                });
             } else if action.needs_sequence() {
                 let evidence = Evidence::for_hold(id, step, sound_end_frame);
                 self.pending.push(PendingConsent {
@@ -346,12 +372,15 @@ impl Consents {
             consent
                 .as_ref()
                 .map_or("", |consent| consent.action.business_key()),
+            (consent.as_ref()).map_or("", |consent| consent.evidence.get_terms()),
         );
-        if let Some(consent) = consent
-            && step
-                .consent
-                .is_some_and(|step| step.kind() == ConsentStepKind::Announcement)
-        {
+        let Some((consent, step)) = consent.zip(step.consent) else {
+            return;
+        };
+        if step.kind() == ConsentStepKind::Request {
+            consent.playout_evidence =
+                (step.playout_evidence).map_or(line_evidence, |_| step.playout_evidence());
+        } else if step.kind() == ConsentStepKind::Announcement {
             consent.was_approved = true;
             let action = consent.action.clone();
             self.remove_withdrawn(|earlier| has_same_effect(earlier, &action));

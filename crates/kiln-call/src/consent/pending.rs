@@ -6,8 +6,8 @@ use kiln_consent::sequence::{self, Admission, Obstacle};
 use kiln_consent::{Defect, Evidence, PhraseClass, Script, Template, Verdict, decide};
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
 use kiln_protocol::record::{
-    ActionReleased, ConsentStepKind, Record, ResultStored, SequenceRead, StepCommitted,
-    record::Kind,
+    ActionReleased, ConsentStepKind, PlayoutEvidence, Record, ResultStored, SequenceRead,
+    StepCommitted, record::Kind,
 };
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
 use kiln_protocol::{CallId, Timestamp};
@@ -42,6 +42,8 @@ pub(crate) struct PendingConsent {
     pub script: Option<Script>,
     pub notification: Option<Action>,
     pub evidence: Evidence,
+    /// What the hold waits for.
+    pub playout_evidence: PlayoutEvidence,
     pub stage: Stage,
     /// Templates answer the caller, and the agent's other results wait.
     pub controls_dialogue: bool,
@@ -81,6 +83,7 @@ impl PendingConsent {
             action: action.clone(),
             notification: None,
             evidence,
+            playout_evidence: PlayoutEvidence::None,
             stage: Stage::Deciding,
             controls_dialogue: script.is_some(),
             is_refused_by_plan: false,

@@ -2,9 +2,11 @@
 
 use kiln_consent::{MAX_REQUEST_COUNT, Script, Template};
 use kiln_protocol::dialogue::{ActionId, AnswerKind, Ending, Plan, StepInput, Trigger};
-use kiln_protocol::record::{ConsentMark, ConsentStep, ConsentStepKind, StepCommitted};
+use kiln_protocol::record::{
+    ConsentMark, ConsentPlayed, ConsentStep, ConsentStepKind, PlayoutEvidence, StepCommitted,
+};
 
-use crate::commit::StepId;
+use crate::commit::{StepId, count_words};
 
 /// The end of a reply that comes from templates.
 #[derive(Debug)]
@@ -14,7 +16,13 @@ pub(crate) struct TemplateReply {
 }
 
 impl TemplateReply {
-    pub fn new(id: ActionId, script: &Script, kind: ConsentStepKind, invites_key: bool) -> Self {
+    pub fn new(
+        id: ActionId,
+        script: &Script,
+        kind: ConsentStepKind,
+        invites_key: bool,
+        playout_evidence: PlayoutEvidence,
+    ) -> Self {
         let mut step = ConsentStep {
             id,
             kind: kind.into(),
@@ -22,7 +30,18 @@ impl TemplateReply {
         };
         let text = match kind {
             ConsentStepKind::Request => {
-                let request = script.render_request(invites_key);
+                let asks_amount =
+                    playout_evidence == PlayoutEvidence::None && script.get_amount().is_some();
+                let question = match (asks_amount, invites_key) {
+                    (false, false) => Template::Question,
+                    (false, true) => Template::KeyQuestion,
+                    (true, false) => Template::AmountQuestion,
+                    (true, true) => Template::AmountKeyQuestion,
+                };
+                let request =
+                    script.render_question(&[Template::Instruction, Template::Terms], question);
+                step.asks_amount = asks_amount.then_some(true);
+                step.set_playout_evidence(playout_evidence);
                 (step.question_word_count, step.invites_key) =
                     (request.question_word_count, invites_key);
                 request.text
@@ -37,14 +56,15 @@ impl TemplateReply {
     }
 
     /// Builds a request for the key, for a caller who has heard the terms.
-    pub fn without_terms(id: ActionId, script: &Script) -> Self {
-        let request = script.render_question(&[Template::Interrupted], true);
+    pub fn without_terms(id: ActionId, script: &Script, playout_evidence: PlayoutEvidence) -> Self {
+        let request = script.render_question(&[Template::Interrupted], Template::KeyQuestion);
         let step = ConsentStep {
             id,
             kind: ConsentStepKind::Request.into(),
             question_word_count: request.question_word_count,
             invites_key: true,
             omits_terms: Some(true),
+            playout_evidence: Some(playout_evidence.into()),
             ..Default::default()
         };
         Self {
@@ -100,6 +120,10 @@ pub(crate) struct Speech {
     /// In order of playout.
     marks: Vec<PendingMark>,
     logged_mark_count: usize,
+    /// The words of the last request before its terms.
+    preface_word_count: u32,
+    /// The last frame at which the client had yet to play all of those.
+    terms_start_frame: Option<u32>,
     /// The business key of the last request, and its requests since the last decision.
     requested_key: String,
     request_count: u32,
@@ -115,8 +139,8 @@ pub(crate) struct Speech {
 }
 
 impl Speech {
-    /// `business_key` is that of the action that `step` speaks about.
-    pub fn add_step(&mut self, step: &StepCommitted, business_key: &str) {
+    /// `business_key` and `terms` are those of the action that `step` speaks about.
+    pub fn add_step(&mut self, step: &StepCommitted, business_key: &str, terms: &str) {
         let is_agent_turn =
             step.step == 0 && (step.consent.is_none() || step.plan.consent.is_some());
         if is_agent_turn
@@ -147,9 +171,12 @@ impl Speech {
         }
         match consent.kind() {
             ConsentStepKind::Request => {
+                let terms_end_index = word_count - consent.question_word_count;
                 self.request_count += 1;
+                self.preface_word_count = terms_end_index.saturating_sub(count_words(terms));
+                self.terms_start_frame = None;
                 self.marks.extend([
-                    build_mark(ConsentMark::Terms, word_count - consent.question_word_count),
+                    build_mark(ConsentMark::Terms, terms_end_index),
                     build_mark(ConsentMark::Question, word_count),
                 ]);
             }
@@ -215,6 +242,20 @@ impl Speech {
 
     pub fn get_next_mark(&self) -> Option<PendingMark> {
         self.marks.get(self.logged_mark_count).copied()
+    }
+
+    /// Returns the next mark if the client, which has played `heard_count` words by `frame_count`, has reached it.
+    pub fn poll_mark(&mut self, heard_count: u32, frame_count: u32) -> Option<ConsentPlayed> {
+        let pending = self.get_next_mark()?;
+        if heard_count < self.preface_word_count {
+            self.terms_start_frame = Some(frame_count);
+        }
+        (heard_count >= pending.word_count).then(|| ConsentPlayed {
+            id: pending.action_id,
+            mark: pending.mark.into(),
+            terms_start_frame: (self.terms_start_frame)
+                .filter(|_| pending.mark == ConsentMark::Terms),
+        })
     }
 
     pub fn advance_mark(&mut self) {

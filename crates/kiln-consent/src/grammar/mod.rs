@@ -37,6 +37,7 @@ pub struct GrammarError {
 #[derive(Clone)]
 pub struct Grammar {
     approval: Option<Arc<Pattern>>,
+    amount: Option<Arc<Pattern>>,
     refusal: Option<Arc<Pattern>>,
     courtesy: Option<Arc<Pattern>>,
     filler: Option<Arc<Pattern>>,
@@ -75,6 +76,7 @@ impl Grammar {
         }
         Ok(Self {
             approval: rules.remove("approval"),
+            amount: rules.remove("amount"),
             refusal: rules.remove("refusal"),
             courtesy: rules.remove("courtesy"),
             filler: rules.remove("filler"),
@@ -94,6 +96,16 @@ impl Grammar {
 
     /// Classifies `answer`. An approval may repeat a number of `terms`, and no other number.
     pub fn classify(&self, answer: &str, terms: &str) -> PhraseClass {
+        self.classify_answer(answer, terms, false).0
+    }
+
+    /// Classifies an `answer` to the question for `amount`, which is then an approval phrase by itself.
+    /// Also returns whether `answer` has it.
+    pub(crate) fn classify_with_amount(&self, answer: &str, amount: &str) -> (PhraseClass, bool) {
+        self.classify_answer(answer, amount, true)
+    }
+
+    fn classify_answer(&self, answer: &str, terms: &str, asks_amount: bool) -> (PhraseClass, bool) {
         let (mut words, terms) = (split_words(answer), split_words(terms));
         let is_truncated = words.len() > MAX_WORD_COUNT;
         words.truncate(MAX_WORD_COUNT);
@@ -110,8 +122,13 @@ impl Grammar {
             rule.as_ref()
                 .map_or(0, |pattern| pattern.find_ends(&input, starts))
         };
+        let find_approval_ends = |starts: Offsets| {
+            let amount_ends =
+                (starts & input.number_offsets) << 1 | find_ends(&self.amount, starts);
+            find_ends(&self.approval, starts) | if asks_amount { amount_ends } else { 0 }
+        };
         let find_accepted_ends = |starts| {
-            find_ends(&self.approval, starts)
+            find_approval_ends(starts)
                 | find_ends(&self.courtesy, starts)
                 | find_ends(&self.filler, starts)
         };
@@ -135,7 +152,7 @@ impl Grammar {
                     <= (find_accepted_ends(start) | find_ends(&self.other, start)).leading_zeros()
         };
         let end: Offsets = 1 << words.len();
-        if iter_offsets(boundaries).any(begins_refusal) {
+        let class = if iter_offsets(boundaries).any(begins_refusal) {
             PhraseClass::Refusal
         } else if boundaries & end == 0
             || is_truncated
@@ -143,12 +160,11 @@ impl Grammar {
             || find_ends(&self.other, end - 1) != 0
         {
             PhraseClass::Other
-        } else if !words.is_empty()
-            && find_boundaries(find_ends(&self.approval, boundaries)) & end != 0
-        {
+        } else if !words.is_empty() && find_boundaries(find_approval_ends(boundaries)) & end != 0 {
             PhraseClass::Approval
         } else {
             PhraseClass::Courtesy
-        }
+        };
+        (class, input.number_offsets != 0)
     }
 }

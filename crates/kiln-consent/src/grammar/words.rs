@@ -26,8 +26,17 @@ pub(super) fn replace_spelled_numbers(words: &mut Vec<String>, terms: &[String])
         let Ok(number @ 1..1_000_000) = term.parse::<usize>() else {
             continue;
         };
-        for (scale, joiner) in [(1000, "and"), (1000, ""), (100, "and"), (100, "")] {
-            let reading = split_words(&spell_number(number, scale, joiner));
+        let readings = [(1000, "and"), (1000, ""), (100, "and"), (100, "")]
+            .map(|(scale, joiner)| split_words(&spell_number(number, scale, joiner)));
+        let digits = term.bytes().map(|digit| usize::from(digit - b'0'));
+        let digit_readings = [
+            Vec::from_iter(digits.clone().map(|digit| SMALL_NAMES[digit].to_owned())),
+            Vec::from_iter(digits.map(|digit| digit.to_string())),
+        ];
+        for reading in readings.into_iter().chain(digit_readings) {
+            if reading == [term.as_str()] {
+                continue;
+            }
             while let Some(start) = words.windows(reading.len()).position(|run| run == reading) {
                 words.splice(start..start + reading.len(), [term.clone()]);
             }

@@ -149,12 +149,15 @@ impl Controller {
         if !attachment.gateway.is_empty() {
             self.append_carrier_state(index, None)?;
         }
-        self.calls[index].call = Some(Box::new(Call::open(
+        let playout_evidence = open.playout_evidence();
+        let mut call = Box::new(Call::open(
             opened.call_id,
             opened.term,
             open.caller_number,
             &mut self.context,
-        )));
+        ));
+        call.set_playout_evidence(playout_evidence);
+        self.calls[index].call = Some(call);
         self.calls[index]
             .paths
             .log_first_source(&mut self.media_effects);

@@ -1,5 +1,6 @@
 //! The platform's consent mechanism, with an agent that has no judgement of its own.
 
+mod amount;
 mod answers;
 mod business_key;
 mod closed_line;
@@ -19,7 +20,7 @@ use kiln_agent::{
 use kiln_consent::{Evidence, Script, Verdict};
 use kiln_models::script::{CallerWordFrame, ScriptFrame, WordText};
 use kiln_protocol::dialogue::ActionStatus;
-use kiln_protocol::record::{CloseReason, record::Kind};
+use kiln_protocol::record::{CloseReason, PlayoutEvidence, record::Kind};
 
 use crate::session::Session;
 
@@ -102,6 +103,16 @@ fn build_frames(text: &str) -> Vec<ScriptFrame> {
 fn start_call() -> Session {
     let mut session = Session::open();
     session.host.stages.set_agent(PayoutAgent);
+    session
+}
+
+/// Starts a call whose client has declared `evidence`.
+fn start_carrier_call(evidence: PlayoutEvidence) -> Session {
+    let mut session = start_call();
+    session.host.call.set_playout_evidence(evidence);
+    if let Some(Kind::CallOpened(opened)) = &mut session.host.records[0].1.kind {
+        opened.set_playout_evidence(evidence);
+    }
     session
 }
 

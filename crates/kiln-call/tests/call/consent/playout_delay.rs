@@ -69,3 +69,27 @@ fn key_that_precedes_the_echo_of_the_request_does_not_approve() {
         assert_eq!(session.settle_call() == [Succeeded], is_paid);
     }
 }
+
+#[test]
+fn hold_allows_for_the_delay_that_its_evidence_cannot_show() {
+    for (evidence, answer, min_wait_ms) in [
+        (PlayoutEvidence::Position, "yes", 1_200),
+        (PlayoutEvidence::Marks, "yes", 1_700),
+        (PlayoutEvidence::Reports, "2400", 2_200),
+    ] {
+        for is_taken_over in [false, true] {
+            let mut session = start_carrier_call(evidence);
+            if is_taken_over {
+                session.host.take_over(true, false);
+            }
+            session.take_turn("payout");
+            session.say_sentence(answer);
+            session.wait_for_words("one moment.");
+            let wait_ms = session.wait_until(Session::is_payout_released);
+            assert!(
+                (min_wait_ms..min_wait_ms + 200).contains(&wait_ms),
+                "{evidence:?}: {wait_ms} ms"
+            );
+        }
+    }
+}

@@ -11,7 +11,7 @@ const REPORTED: u8 = CallerFrame::PLAYOUT_REPORTED;
 const REPORTED_LOSS: u8 = REPORTED | CallerFrame::PLAYOUT_LOSS;
 
 fn start_with_report() -> Session {
-    let mut session = start_call();
+    let mut session = start_carrier_call(PlayoutEvidence::Reports);
     session.send_frame(Silence, REPORTED, 0);
     session
 }
@@ -55,21 +55,21 @@ fn lost_amount_does_not_pay_if_its_report_is_late_or_lost() {
                 [Parked],
                 "{report_delay_ms} ms, {takeover_frame}"
             );
-            assert!(session.get_heard_text(start).contains("Do you approve?"));
+            assert!(session.get_heard_text(start).contains("Our offer is"));
         }
     }
 }
 
 #[test]
-fn release_follows_the_report_that_covers_the_terms() {
-    for (report_delay_ms, max_wait_ms) in [(0, 4_000), (5_000, 100), (11_000, 100)] {
+fn last_second_of_the_hold_starts_at_the_report_that_covers_the_announcement() {
+    for report_delay_ms in [1_100, 5_000, 11_000] {
         let mut session = start_with_report();
         approve_request(&mut session, false);
+        session.wait_for_words("one moment.");
         session.send_silence(report_delay_ms);
-        assert!(!session.is_payout_released());
         session.send_frame(Silence, REPORTED, 0);
         let wait_ms = session.wait_until(Session::is_payout_released);
-        assert!(wait_ms <= max_wait_ms, "{wait_ms} ms");
+        assert!((1_200..1_400).contains(&wait_ms), "{wait_ms} ms");
     }
 }
 
@@ -83,15 +83,17 @@ fn clean_line_is_paid_whatever_the_interval_of_its_reports() {
             });
             session.take_turn("wait");
             session.send_silence(phase_s as u32 * 1_000);
-            approve_request(&mut session, false);
+            let heard_text = session.take_turn("payout");
+            session.say_sentence(if heard_text == REQUEST { "yes" } else { "2400" });
             let start = session.get_time();
             session.wait_until(|session| {
-                session.is_payout_released() || session.get_heard_text(start).ends_with("approve?")
+                session.is_payout_released() || session.get_heard_text(start).ends_with("amount.")
             });
             if !session.is_payout_released() {
                 assert!(interval_s > 35, "{interval_s} s, {phase_s} s");
                 session.send_silence(400);
-                session.say_sentence("yes");
+                session.say_sentence("2400");
+                session.wait_until(Session::is_payout_released);
             }
             assert_eq!(
                 session.settle_call(),
@@ -103,15 +105,13 @@ fn clean_line_is_paid_whatever_the_interval_of_its_reports() {
 }
 
 #[test]
-fn report_within_a_second_of_the_terms_does_not_cover_them() {
+fn report_within_a_second_of_the_announcement_does_not_cover_it() {
     for (delay_ms, expected) in [(900, Parked), (1_100, Succeeded)] {
-        let mut session = start_call();
-        session.say_sentence("payout");
-        session.wait_for_words("pounds.");
+        let mut session = start_with_report();
+        approve_request(&mut session, false);
+        session.wait_for_words("one moment.");
         session.send_silence(delay_ms);
         session.send_frame(Silence, REPORTED, 0);
-        session.send_silence(600);
-        session.say_sentence("yes");
         assert_eq!(session.settle_call(), [expected]);
     }
 }
@@ -145,9 +145,9 @@ fn hang_up_before_the_report_needs_a_review() {
 fn carrier_that_has_stopped_reporting_pays_after_a_further_offer() {
     let mut session = start_with_report();
     approve_request(&mut session, true);
-    session.wait_for_words(REQUEST);
+    session.wait_for_words("Our offer is 2400 pounds. To approve, say or key the amount.");
     session.send_silence(400);
-    session.say_sentence("yes");
+    session.say_sentence("2400");
     assert_eq!(session.settle_call(), [Succeeded]);
 }
 
@@ -168,27 +168,4 @@ fn hold_after_the_agents_own_question_needs_a_report_without_loss() {
         session.send_silence(25_000);
         assert_eq!(session.settle_call(), expected);
     }
-}
-
-/// No decision of the platform can therefore separate the two calls.
-#[test]
-fn lost_amount_changes_no_input_on_a_line_without_reports() {
-    let [clean_frames, lossy_frames] = [false, true].map(|is_amount_lost| {
-        let mut session = start_call();
-        approve_request(&mut session, is_amount_lost);
-        session.send_silence(6_000);
-        session.host.frames
-    });
-    assert!(clean_frames == lossy_frames);
-}
-
-#[test]
-#[should_panic(expected = "paid an amount that the caller did not hear")]
-fn known_issue_unreported_loss_of_the_amount_does_not_pay() {
-    let mut session = start_call();
-    approve_request(&mut session, true);
-    assert!(
-        !session.settle_call().contains(&Succeeded),
-        "paid an amount that the caller did not hear"
-    );
 }

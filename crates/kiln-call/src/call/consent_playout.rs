@@ -1,0 +1,113 @@
+//! Logs how much of a request for consent the client has played, and when that has reached the caller.
+
+use kiln_consent::PhraseClass;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::{ConsentArrived, PlayoutEvidence, record::Kind};
+
+use super::Call;
+use crate::Context;
+use crate::consent::{PendingConsent, Stage};
+
+impl Call {
+    /// Sets what the client's `Open` declared. The `CallOpened` record has it for a new owner.
+    pub fn set_playout_evidence(&mut self, evidence: PlayoutEvidence) {
+        self.consents.playout.declared_evidence = evidence;
+    }
+
+    /// Notes what the `flags` of the next frame say about the agent's audio.
+    #[cold]
+    pub(super) fn record_playout_flags(&mut self, flags: u8) {
+        let is_late = flags & CallerFrame::PLAYOUT_LATE != 0;
+        // Late audio that is discarded after the answer is none of the terms.
+        let is_answered = |consent: &PendingConsent| !consent.evidence.get_turns().is_empty();
+        if flags & CallerFrame::PLAYOUT_LOSS != 0
+            && !(is_late && self.consents.iter_deciding().all(is_answered))
+        {
+            self.record_playout_loss();
+        }
+        if is_late {
+            self.consents.playout.add_late_frame(self.line.frame_count);
+        }
+    }
+
+    /// Notes that the next frame reports a loss of the agent's audio.
+    #[cold]
+    pub(super) fn record_playout_loss(&mut self) {
+        let index = self.line.frame_count;
+        self.consents.losses.unlogged_playout_loss = Some(index..index);
+        self.wakeup.wake_at_frame(0);
+    }
+
+    /// Notes that the next frame has `PLAYOUT_REPORTED`.
+    #[cold]
+    pub(super) fn record_playout_report(&mut self) {
+        self.consents.playout.add_report(self.line.frame_count);
+        if self.consents.needs_evidence() {
+            self.wakeup.wake_at_frame(0);
+        }
+    }
+
+    /// Reports an approval that began while the terms may not have played, once.
+    pub(super) fn check_answer_after_playout(&mut self) {
+        let answer_start = (self.consents.iter_deciding())
+            .filter_map(|consent| consent.evidence.get_turns().first())
+            .filter(|answer| answer.class == PhraseClass::Approval)
+            .map(|answer| answer.frames.start)
+            .max();
+        if answer_start.is_some_and(|frame| self.consents.playout.take_late_frame(frame)) {
+            self.record_playout_loss();
+        }
+    }
+
+    pub(super) fn log_playout(&mut self, context: &mut Context) {
+        let frame_count = self.line.frame_count;
+        while let Some(pending) = self.consents.speech.get_next_mark() {
+            let heard_count = (self.history.replies.iter())
+                .filter(|reply| reply.id == pending.step_id)
+                .map(|reply| reply.count_heard_words(self.playout.played))
+                .max();
+            let speech = &mut self.consents.speech;
+            match heard_count.and_then(|count| speech.poll_mark(count, frame_count)) {
+                Some(played) => self.append_record(Kind::ConsentPlayed(played), context),
+                None => return self.wakeup.wake_at_frame(frame_count + 1),
+            }
+        }
+        while let Some(arrived) = self.poll_arrival() {
+            self.append_record(Kind::ConsentArrived(arrived), context);
+        }
+    }
+
+    fn poll_arrival(&mut self) -> Option<ConsentArrived> {
+        let playout = &self.consents.playout;
+        for consent in self.consents.iter_deciding() {
+            let evidence = &consent.evidence;
+            let Some(sent_frame) = evidence.get_last_sent_frame() else {
+                continue;
+            };
+            match playout.find_arrival_frame(consent.playout_evidence, sent_frame) {
+                _ if evidence.has_audio_arrived() || self.phase.is_line_closed() => {}
+                Some(frame) if frame <= self.line.frame_count => {
+                    return Some(ConsentArrived { id: consent.id });
+                }
+                Some(frame) => self.wakeup.wake_at_frame(frame),
+                None => self.wakeup.wake_at_frame(playout.get_report_deadline()),
+            }
+        }
+        None
+    }
+
+    /// Returns whether the carrier sends reception reports, and none covers the terms of `consent`.
+    pub(super) fn has_unreported_terms(&self, consent: &PendingConsent) -> bool {
+        let (playout, evidence) = (&self.consents.playout, consent.playout_evidence);
+        consent.stage == Stage::Deciding
+            && (consent.evidence.get_terms_end_frame())
+                .is_some_and(|frame| playout.find_arrival_frame(evidence, frame).is_none())
+    }
+
+    /// Returns whether the carrier has stopped reporting before the report that the hold of `consent` waits for.
+    pub(super) fn is_playout_report_overdue(&self, consent: &PendingConsent) -> bool {
+        consent.playout_evidence == PlayoutEvidence::Reports
+            && !consent.evidence.has_audio_arrived()
+            && (self.consents.playout).is_report_overdue(self.line.frame_count)
+    }
+}
