@@ -17,6 +17,9 @@ class Handler(BaseHTTPRequestHandler):
             self.rfile.read()
         elif "Continue your reply" in turn:
             self.send_delta({"content": "and now I am ready. What happened?"})
+        elif "squared" in turn:
+            self.send_delta({"content": "Consider yourself squared up."})
+            self.send_call(0, "reply", name="ask_what_happened")
         elif "flood" in turn:
             self.send_call(0, "open_claim", policy_number="4821930775", description=turn)
         elif "goodbye" in turn:
@@ -28,7 +31,7 @@ class Handler(BaseHTTPRequestHandler):
                 )
         self.wfile.write(b"data: [DONE]\n\n")
 
-    def send_call(self, index, name, **arguments):
+    def send_call(self, index, name, /, **arguments):
         function = {"name": name, "arguments": json.dumps(arguments)}
         self.send_delta({"tool_calls": [{"index": index, "function": function}]})
 

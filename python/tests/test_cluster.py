@@ -157,16 +157,41 @@ def test_live_call_moves_to_a_new_version(tmp_path):
             assert turns == list(range(1, len(turns) + 1))
 
 
-def test_language_model_pays_once_although_the_controllers_are_killed(tmp_path):
-    with start_mock_model() as url, start_cluster(tmp_path) as cluster:
-        example = (EXAMPLES / "language-model-agent.toml").read_text()
-        with (tmp_path / ".kiln/cluster.toml").open("a") as file:
-            file.write(example.replace('http://127.0.0.1:8080/v1"', f'{url}"\ntimeout_ms = 1500'))
-        run_kiln(tmp_path, "cluster", "reload")
+@contextmanager
+def start_model_cluster(directory, agent_tables):
+    with start_mock_model() as url, start_cluster(directory) as cluster:
+        with (directory / ".kiln/cluster.toml").open("a") as file:
+            endpoint = f'{url}"\ntimeout_ms = 1500'
+            file.write(agent_tables.replace('http://127.0.0.1:8080/v1"', endpoint))
+        run_kiln(directory, "cluster", "reload")
         wait_for_agents(cluster)
+        yield cluster
+
+
+def kill_call_owner(cluster, transcript):
+    call_id = re.search(r"[0-9a-f]{32}", transcript)[0]
+    detail = run_kiln(cluster.directory, "calls", "show", call_id, "--json")
+    cluster.send_signal(re.findall(r"controller-\w+-\d+", detail)[-1], signal.SIGKILL)
+
+
+def test_language_model_continues_its_text_after_the_controller_is_killed(tmp_path):
+    example = (EXAMPLES / "language-model-agent.toml").read_text()
+    tables = example.partition("# The model selects")[0]
+    with (
+        start_model_cluster(tmp_path, tables) as cluster,
+        start_call(cluster, "1", "Please think.", "Goodbye.") as read_transcript,
+    ):
+        wait_until(lambda: "Let me think" in read_transcript())
+        kill_call_owner(cluster, read_transcript())
+        wait_until(lambda: "What happened?" in read_transcript())
+
+
+def test_language_model_pays_once_although_the_controllers_are_killed(tmp_path):
+    example = (EXAMPLES / "language-model-agent.toml").read_text()
+    with start_model_cluster(tmp_path, example) as cluster:
         turns = [
             "Pay me.",
-            "Please think.",
+            "Are we squared.",
             "A flood.",
             "No.",
             "Pay me.",
@@ -177,18 +202,16 @@ def test_language_model_pays_once_although_the_controllers_are_killed(tmp_path):
         ]
         with start_call(cluster, "1", *turns) as read_transcript:
             for phrase, expected_count in [
-                ("Let me think", 0),
+                ("what happened", 0),
                 ("cancelled", 0),
                 ("has been paid", 1),
             ]:
                 wait_until(lambda phrase=phrase: phrase in read_transcript())
                 assert cluster.count_payments() == expected_count
                 if phrase != "cancelled":
-                    call_id = re.search(r"[0-9a-f]{32}", read_transcript())[0]
-                    detail = run_kiln(tmp_path, "calls", "show", call_id, "--json")
-                    owner = re.findall(r"controller-\w+-\d+", detail)[-1]
-                    cluster.send_signal(owner, signal.SIGKILL)
+                    kill_call_owner(cluster, read_transcript())
             wait_until(lambda: "already been requested" in read_transcript())
             assert cluster.count_payments() == 1
             # The random call ID may contain the digits of the model's invented amount.
-            assert "9000" not in read_transcript().replace(call_id, "")
+            assert "9000" not in re.sub(r"[0-9a-f]{32}", "", read_transcript())
+            assert "squared up" not in read_transcript()

@@ -1,6 +1,6 @@
 //! One step: updates the chat history, asks the model, and plans its tool call.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use kiln_agent::{
@@ -12,10 +12,9 @@ use serde_json::{Value, json};
 
 use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
-use crate::outcome_filter::{OutcomeFilter, classify_tool};
 use crate::pause::{Pause, build_question};
+use crate::replies::{REPLY_TOOL, Replies};
 use crate::tool_call::ActionFields;
-use crate::tool_facts::ToolFacts;
 
 /// The state is logged with every step, so the messages of earlier turns are dropped beyond this size.
 const MAX_HISTORY_BYTES: usize = 16 << 10;
@@ -41,6 +40,8 @@ pub struct LanguageModelAgent {
     settings: Settings,
     prompts: Prompts,
     client: ChatClient,
+    /// `None` if the model's text is spoken.
+    replies: Option<Replies>,
     tool_declarations: Vec<Value>,
 }
 
@@ -54,10 +55,6 @@ pub struct State {
     pending_calls: Vec<FunctionCall>,
     /// `caller_number`, and the last successful result of each tool.
     trusted_values: Value,
-    /// The tools of which a call has taken effect, or may have.
-    unsettled_tools: BTreeSet<String>,
-    /// The tools of which a call was rejected.
-    rejected_tools: BTreeSet<String>,
     /// The last write of each tool, unless it was rejected.
     writes: BTreeMap<String, ActionFields>,
     pause: Pause,
@@ -76,6 +73,8 @@ pub struct State {
 /// What the valid tool calls of one completion do.
 #[derive(Default)]
 struct PlannedCalls {
+    /// The selected replies.
+    sentences: Vec<String>,
     actions: Vec<Action>,
     consent: Option<(Action, Consent)>,
     ending: Option<Ending>,
@@ -95,48 +94,42 @@ impl LanguageModelAgent {
             let function = json!({"name": name, "description": description, "parameters": {"type": "object", "properties": {}}});
             json!({"type": "function", "function": function})
         });
+        let prompts = Prompts::from_texts(&settings.prompts)?;
+        let replies = Replies::new(&settings, &prompts);
         Ok(Self {
-            prompts: Prompts::from_texts(&settings.prompts)?,
+            prompts,
             client: ChatClient::new(&settings)?,
             tool_declarations: settings
                 .tools
                 .iter()
                 .map(|(name, tool)| tool.build_declaration(name))
+                .chain(replies.iter().map(Replies::build_declaration))
                 .chain(ending_declarations)
                 .collect(),
+            replies,
             settings,
         })
     }
 
-    fn build_request(&self, state: &State) -> Value {
+    fn build_request(&self, state: &State, last_messages: Vec<Value>) -> Value {
         let instructions = json!({"role": "system", "content": self.settings.instructions});
         let messages: Vec<&Value> = [&instructions]
             .into_iter()
             .chain(state.history.iter().flatten())
+            .chain(&last_messages)
             .collect();
         let mut request = Value::from(self.settings.options.clone());
         if request["max_completion_tokens"].is_null() && request["max_tokens"].is_null() {
             request["max_tokens"] = 200.into();
+        }
+        if self.replies.is_some() && request["tool_choice"].is_null() {
+            request["tool_choice"] = "required".into();
         }
         request["model"] = self.settings.model.as_str().into();
         request["messages"] = json!(messages);
         request["tools"] = json!(self.tool_declarations);
         request["stream"] = true.into();
         request
-    }
-
-    fn list_tool_facts(&self, state: &State) -> Vec<ToolFacts> {
-        (self.settings.tools.iter())
-            .map(|(name, tool)| ToolFacts {
-                name: name.clone(),
-                needs_consent: tool.consent.is_some(),
-                payment_evidence: classify_tool(name, tool),
-                was_rejected: state.rejected_tools.contains(name),
-                result: state.trusted_values[name].clone(),
-                may_have_applied: state.unsettled_tools.contains(name)
-                    || state.pending_calls.iter().any(|call| call.name == *name),
-            })
-            .collect()
     }
 
     /// Returns the reply that performs the valid ones of `calls`, if any. The model is told of the others.
@@ -146,8 +139,11 @@ impl LanguageModelAgent {
         mut calls: Vec<FunctionCall>,
         has_spoken: bool,
     ) -> Option<Reply> {
-        // An ending depends on the other calls, and a transfer takes precedence over a hang-up.
-        calls.sort_by_key(|call| find_ending(call).map(|ending| ending != Ending::Transfer));
+        // A reply or an ending depends on the other calls, and a transfer takes precedence over a hang-up.
+        calls.sort_by_key(|call| {
+            let ending = find_ending(call).map(|ending| ending != Ending::Transfer);
+            (ending, call.name == REPLY_TOOL)
+        });
         let mut planned = PlannedCalls::default();
         for mut call in calls {
             if let Err(error) = self.plan_call(state, &call, &mut planned) {
@@ -161,10 +157,13 @@ impl LanguageModelAgent {
             Some(Ending::HangUp) => "Goodbye.",
             Some(_) => &self.prompts.transfer,
             None if planned.consent.is_some() => "",
-            None if planned.actions.is_empty() => return None,
+            None if planned.actions.is_empty() && planned.sentences.is_empty() => return None,
             None => &self.prompts.filler,
         };
-        let reply = Reply::new(if has_spoken { "" } else { default_text })
+        if planned.sentences.is_empty() && !has_spoken {
+            planned.sentences.push(default_text.into());
+        }
+        let reply = Reply::new(planned.sentences.join(" "))
             .with_ending(planned.ending.unwrap_or(Ending::Continue));
         let reply = planned.actions.into_iter().fold(reply, Reply::with_action);
         Some(match planned.consent {
@@ -198,6 +197,14 @@ impl LanguageModelAgent {
             state.add_exchange(&call, json!({"status": status}));
             return Ok(());
         }
+        if let (REPLY_TOOL, Some(replies)) = (call.name.as_str(), &self.replies) {
+            ensure!(
+                !planned.has_invalid_call,
+                "not said, because another tool call of this reply failed"
+            );
+            (planned.sentences).push(replies.render_reply(&call.arguments, &state.trusted_values)?);
+            return Ok(());
+        }
         let tool = self
             .settings
             .tools
@@ -224,11 +231,12 @@ impl LanguageModelAgent {
             );
         }
         let fields = tool.build_action(&call.arguments, &state.trusted_values)?;
+        // The result of a repetition would be `Duplicate`, and replace the one that other tools use.
         ensure!(
             tool.consent.is_some()
-                || (state.writes.get(&call.name))
-                    .is_none_or(|earlier| !fields.conflicts_with(earlier)),
-            "not done: it was requested earlier with other arguments, which this tool cannot change; offer a transfer"
+                || state.trusted_values[&call.name].is_null()
+                || (state.writes.get(&call.name)).is_none_or(|earlier| !fields.repeats(earlier)),
+            "not done again: it was done earlier, and this tool cannot change it"
         );
         let action = fields.to_action(&call.name);
         if tool.is_write() {
@@ -263,7 +271,7 @@ impl StreamingAgent for LanguageModelAgent {
         speech: &mut Speech,
     ) -> Result<Reply, AgentError> {
         state.apply_input(input);
-        let follow_up = (self.settings.follow_up.as_deref()).unwrap_or("Is there anything else?");
+        let follow_up = self.settings.get_follow_up();
         let approved = self.find_approved_action(state);
         let answer = state
             .pause
@@ -327,24 +335,66 @@ impl LanguageModelAgent {
         {
             return Ok(Reply::new(if state.is_ending { "" } else { follow_up }));
         }
+        if self.replies.is_none() {
+            return self.stream_text(state, speech).await;
+        }
+        let outcomes = input
+            .results
+            .iter()
+            .filter_map(|result| (self.settings.tools.get(&result.tool))?.render_outcome(result));
+        let outcomes = Vec::from_iter(outcomes).join(" ");
+        // A step that continues after a failover may have said them.
+        if speech.get_text().is_empty() {
+            speech.say_text(&format!("{outcomes} "));
+        } else if let Some(rest) = outcomes.strip_prefix(speech.get_text()) {
+            speech.say_text(&format!("{rest} "));
+        }
+        let mut has_text = false;
+        for _ in 0..MAX_COMPLETION_COUNT {
+            let hint =
+                json!({"role": "user", "content": "(The caller has not heard that. Call a tool.)"});
+            let request = self.build_request(state, Vec::from_iter(has_text.then_some(hint)));
+            let calls = (self
+                .client
+                .stream_completion(&request, false, speech)
+                .await?)
+                .unwrap_or_default();
+            has_text = calls.is_empty();
+            if let Some(reply) = self.plan_calls(state, calls, false) {
+                return Ok(reply);
+            }
+        }
+        Ok(Reply::new(match () {
+            _ if state.is_ending => "",
+            _ if state.pause.needs_question() || !outcomes.is_empty() => follow_up,
+            _ => self.settings.get_apology(),
+        }))
+    }
+
+    /// Speaks the model's own text.
+    async fn stream_text(
+        &self,
+        state: &mut State,
+        speech: &mut Speech,
+    ) -> Result<Reply, AgentError> {
         // Whether the model has said something that no invalid tool call has followed.
         let mut has_answered = !speech.get_text().trim().is_empty();
-        let mut filter = OutcomeFilter::new(self.list_tool_facts(state), speech.get_text());
         for _ in 0..MAX_COMPLETION_COUNT {
-            let mut request = self.build_request(state);
-            if !speech.get_text().trim().is_empty()
-                && let Some(messages) = request["messages"].as_array_mut()
-            {
-                messages.push(json!({"role": "assistant", "content": speech.get_text().trim()}));
-                messages.push(json!({"role": "user", "content": "(Continue your reply from where it stopped, without repeating it.)"}));
+            let mut continuation = Vec::new();
+            if !speech.get_text().trim().is_empty() {
+                continuation = vec![
+                    json!({"role": "assistant", "content": speech.get_text().trim()}),
+                    json!({"role": "user", "content": "(Continue your reply from where it stopped, without repeating it.)"}),
+                ];
                 speech.say_text(" ");
             }
+            let request = self.build_request(state, continuation);
             let text_length = speech.get_text().len();
-            let calls = self
+            let Some(calls) = self
                 .client
-                .stream_completion(&request, &mut filter, speech)
-                .await?;
-            let Some(calls) = calls else {
+                .stream_completion(&request, true, speech)
+                .await?
+            else {
                 has_answered = false;
                 continue;
             };
@@ -358,21 +408,10 @@ impl LanguageModelAgent {
                 return Ok(reply);
             }
         }
-        Ok(Reply::new(
-            if !has_answered && !state.is_ending && !state.pause.needs_question() {
-                self.settings
-                    .apology
-                    .as_deref()
-                    .unwrap_or("Sorry, I could not do that. How else can I help?")
-            } else if !state.is_ending
-                && (state.pause.needs_question()
-                    || (filter.has_corrected && !speech.get_text().trim_end().ends_with('?')))
-            {
-                follow_up
-            } else {
-                ""
-            },
-        ))
+        Ok(Reply::new(match has_answered || state.is_ending {
+            true => "",
+            false => self.settings.get_apology(),
+        }))
     }
 }
 
@@ -427,11 +466,6 @@ impl State {
             _ => self.pending_calls.remove(index),
         };
         let body: Value = serde_json::from_str(&result.body).unwrap_or_default();
-        if let ActionStatus::Succeeded | ActionStatus::Parked | ActionStatus::Duplicate =
-            result.status()
-        {
-            self.unsettled_tools.insert(result.tool.clone());
-        }
         let status = match result.status() {
             ActionStatus::Succeeded => {
                 self.trusted_values[&result.tool] = body.clone();
@@ -439,7 +473,6 @@ impl State {
             }
             ActionStatus::Rejected => {
                 self.writes.remove(&result.tool);
-                self.rejected_tools.insert(result.tool.clone());
                 "not done"
             }
             ActionStatus::Delayed | ActionStatus::Parked => "the outcome is unknown",

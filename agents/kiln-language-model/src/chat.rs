@@ -9,7 +9,6 @@ use kiln_agent::Speech;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::outcome_filter::OutcomeFilter;
 use crate::{Settings, build_client_builder, read_secret};
 
 const DEFAULT_TIMEOUT_MS: u32 = 10_000;
@@ -125,13 +124,13 @@ impl ChatClient {
         })
     }
 
-    /// Streams the completion of `request` through `filter` to `speech`, and returns its tool calls, or
-    /// `None` if the token limit cut its text off.
+    /// Streams the completion of `request`, to `speech` if `is_text_spoken`, and returns its tool calls,
+    /// or `None` if the token limit cut its text off.
     /// No error quotes the response, which may repeat the caller's words.
     pub async fn stream_completion(
         &self,
         request: &Value,
-        filter: &mut OutcomeFilter,
+        is_text_spoken: bool,
         speech: &mut Speech,
     ) -> Result<Option<Vec<FunctionCall>>> {
         speech.extend_timeout(self.timeout);
@@ -152,6 +151,8 @@ impl ChatClient {
         let mut events = std::pin::pin!(chunks.eventsource());
         let (mut calls, mut is_finished) = (CallAccumulator::default(), false);
         let (mut reasoning_filter, mut is_truncated) = (ReasoningFilter::default(), false);
+        // The token limit may cut it off.
+        let mut last_word = String::new();
         // Reading to the end lets the next request reuse the connection.
         while let Some(event) = events.next().await {
             let data = match event {
@@ -171,14 +172,20 @@ impl ChatClient {
             ensure!(chunk["error"].is_null(), "{} sent an error event", self.url);
             let choice = &chunk["choices"][0];
             let fragment = choice["delta"]["content"].as_str().unwrap_or_default();
-            speech.say_text(&filter.push_text(&reasoning_filter.push_text(fragment)));
+            if is_text_spoken {
+                last_word += &reasoning_filter.push_text(fragment);
+                let length = last_word
+                    .trim_end_matches(|next: char| !next.is_whitespace())
+                    .len();
+                speech.say_text(last_word.drain(..length).as_str());
+            }
             let deltas = choice["delta"]["tool_calls"]
                 .as_array()
                 .into_iter()
                 .flatten();
             for delta in deltas {
                 // The text before a tool call is complete, so its last word need not wait.
-                speech.say_text(&(filter.flush_text() + " "));
+                speech.say_text(&(std::mem::take(&mut last_word) + " "));
                 calls.apply_delta(delta);
             }
             ensure!(
@@ -201,11 +208,13 @@ impl ChatClient {
             "the response of {} ended before its `finish_reason`",
             self.url
         );
-        if is_truncated && calls.0.is_empty() {
-            speech.say_text(&filter.end_truncated_text());
-            return Ok(None);
+        let is_text_truncated = is_truncated && calls.0.is_empty();
+        // A continuation repeats a last word that may be the start of a longer word or number.
+        let ends_sentence = (last_word.strip_suffix(['.', '!', '?']))
+            .is_some_and(|word| word.ends_with(char::is_alphabetic));
+        if !is_text_truncated || ends_sentence {
+            speech.say_text(&last_word);
         }
-        speech.say_text(&filter.flush_text());
-        Ok(Some(calls.into_calls(is_truncated)))
+        Ok((!is_text_truncated).then(|| calls.into_calls(is_truncated)))
     }
 }

@@ -108,9 +108,16 @@ fn parse_response(tool: &ToolSettings, status: u16, body: &[u8]) -> ToolOutcome 
         1..=MAX_RESULT_BYTES => serde_json::from_slice(body).unwrap_or_default(),
         _ => Value::Null,
     };
+    let is_success_status = match &tool.success_statuses[..] {
+        [] => matches!(status, 200 | 201 | 204),
+        statuses => statuses.contains(&status),
+    };
     match (status, classify_body(tool, &result)) {
-        (200 | 201 | 204, BodyOutcome::Success) => ToolOutcome::Succeeded(result.to_string()),
-        (200 | 201, BodyOutcome::Pending) => ToolOutcome::Retry,
+        (_, BodyOutcome::Success) if is_success_status => {
+            ToolOutcome::Succeeded(result.to_string())
+        }
+        (200..=299, BodyOutcome::Pending) => ToolOutcome::Retry,
+        (200..=299, BodyOutcome::Rejection) => ToolOutcome::Rejected(result.to_string()),
         (200 | 201, BodyOutcome::Unknown) => ToolOutcome::NeedsOperator,
         _ if tool.rejection_statuses.contains(&status) => ToolOutcome::Rejected(result.to_string()),
         (202 | 401 | 403 | 408 | 409 | 425 | 429 | 500.., _) => ToolOutcome::Retry,
@@ -127,118 +134,44 @@ mod tests {
     use super::*;
 
     #[test]
-    fn write_has_a_definite_outcome_only_with_proof() {
-        let tool = toml::from_str(
-            "description = ''\nurl = '/'\nbusiness_key = 'key'\nrejection_statuses = [402]",
-        )
-        .unwrap();
-        for (status, body, expected) in [
-            (204, "", ToolOutcome::Succeeded("{}".into())),
-            (402, "{}", ToolOutcome::Rejected("{}".into())),
-            (201, r#"{"status":"pending"}"#, ToolOutcome::Retry),
-            (504, "", ToolOutcome::Retry),
-            (200, r#"{"status":"failed"}"#, ToolOutcome::NeedsOperator),
-            (200, "<html>", ToolOutcome::NeedsOperator),
-            (404, r#"{"error":"no route"}"#, ToolOutcome::NeedsOperator),
-        ] {
-            assert_eq!(
-                parse_response(&tool, status, body.as_bytes()),
-                expected,
-                "{status} {body}"
-            );
-        }
-    }
-
-    #[test]
-    fn outcome_follows_the_body_in_any_spelling() {
+    fn write_has_a_definite_outcome_only_by_its_declared_proof() {
         const READ: &str = "";
-        const WRITE: &str = "idempotency_key = 'key'";
+        const BY_STATUS: &str =
+            "business_key = 'key'\nsuccess_statuses = [201, 204]\nrejection_statuses = [402]";
+        const BY_FIELD: &str = "business_key = 'key'\noutcome_field = 'data.state'
+            success_values = ['paid']\npending_values = ['queued']\nrejection_values = ['false']";
+        const BY_PRESENCE: &str =
+            "business_key = 'key'\noutcome_field = 'reference'\nsuccess_values = ['*']";
         const PAYOUT: &str = "business_key = 'key'\nconsent = {}";
-        const CUSTOM: &str =
-            "business_key = 'key'\nsuccess_values = ['disbursed']\nrejection_statuses = [200]";
-        for (settings, status, body, expected) in [
-            (PAYOUT, 200, r#"{"status":"PAID"}"#, "Succeeded"),
+        #[rustfmt::skip]
+        let cases = [
+            (BY_STATUS, 204, "", "Succeeded"),
+            (BY_STATUS, 402, "{}", "Rejected"),
+            (BY_STATUS, 504, "", "Retry"),
+            (BY_STATUS, 200, "{}", "NeedsOperator"),
+            (BY_STATUS, 201, "<html>", "NeedsOperator"),
+            (BY_STATUS, 201, r#"{"error":"limit"}"#, "NeedsOperator"),
+            (BY_STATUS, 404, r#"{"error":"no route"}"#, "NeedsOperator"),
+            (BY_FIELD, 200, r#"{"data":{"state":"PAID"},"email":{"status":"held"}}"#, "Succeeded"),
+            (BY_FIELD, 200, r#"{"status":"ok","data":{"state":"queued"}}"#, "Retry"),
+            (BY_FIELD, 200, r#"{"status":"paid","data":{"state":false}}"#, "Rejected"),
+            (BY_FIELD, 200, r#"{"status":"paid","data":{"state":"held"}}"#, "NeedsOperator"),
+            (BY_FIELD, 200, r#"{"status":"paid"}"#, "NeedsOperator"),
+            (BY_FIELD, 200, r#""paid""#, "NeedsOperator"),
+            (BY_FIELD, 204, "", "NeedsOperator"),
+            (BY_FIELD, 500, r#"{"data":{"state":"paid"}}"#, "Retry"),
+            (BY_PRESENCE, 200, r#"{"reference":7}"#, "Succeeded"),
+            (BY_PRESENCE, 200, r#"{"reference":""}"#, "NeedsOperator"),
+            (BY_PRESENCE, 200, r#"{"reference":false}"#, "NeedsOperator"),
             (PAYOUT, 200, "", "NeedsOperator"),
-            (PAYOUT, 201, "", "Succeeded"),
-            (PAYOUT, 200, r#""declined""#, "NeedsOperator"),
-            (PAYOUT, 200, r#""ok""#, "Succeeded"),
-            (PAYOUT, 200, r#"[{"status":"failed"}]"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"[{"status":"paid"}]"#, "Succeeded"),
-            (PAYOUT, 200, r#"{"status":"FAILED"}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"status":"canceled"}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"status":"on_hold"}"#, "NeedsOperator"),
-            (PAYOUT, 201, r#"{"status":"created"}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"status":402}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"success":false}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"errors":[{}]}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"status":"PENDING"}"#, "Retry"),
-            (PAYOUT, 200, r#"{"error":"","errors":[]}"#, "Succeeded"),
-            (CUSTOM, 200, r#"{"status":"Disbursed"}"#, "Succeeded"),
-            (CUSTOM, 200, r#"{"status":"Declined"}"#, "Rejected"),
-            (CUSTOM, 200, r#"{"status":"ok"}"#, "NeedsOperator"),
-            (WRITE, 201, r#"{"status":"open"}"#, "Succeeded"),
-            (PAYOUT, 200, r#"{"Status":"FAILED"}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"state":"declined"}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"result":"Refused"}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"success":"false"}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"error_code":"limit"}"#, "NeedsOperator"),
-            (PAYOUT, 200, r#"{"a":{"status":"held"}}"#, "NeedsOperator"),
-            (
-                PAYOUT,
-                200,
-                r#"{"status":"ok","data":{"status":"failed"}}"#,
-                "NeedsOperator",
-            ),
-            (PAYOUT, 200, r#"{"data":{"status":"pending"}}"#, "Retry"),
-            (PAYOUT, 200, r#"{"data":{"status":"paid"}}"#, "Succeeded"),
-            (
-                PAYOUT,
-                200,
-                r#"{"id":1,"failure_code":null,"is_test":false}"#,
-                "Succeeded",
-            ),
-            (
-                PAYOUT,
-                200,
-                r#"{"status":"paid","email":{"status":"failed"}}"#,
-                "Succeeded",
-            ),
-            (CUSTOM, 200, r#"{"id":1}"#, "NeedsOperator"),
-            (CUSTOM, 200, r#"{"a":{"State":"disbursed"}}"#, "Succeeded"),
-            (WRITE, 201, r#"{"claim":{"status":"pending"}}"#, "Succeeded"),
-            (
-                PAYOUT,
-                200,
-                r#"{"request_status":"ok","a":{"status":"pending"}}"#,
-                "Retry",
-            ),
-            (
-                PAYOUT,
-                200,
-                r#"{"a":{"status":"held"},"claim":{"status":"paid"}}"#,
-                "NeedsOperator",
-            ),
-            (PAYOUT, 200, r#"{"statusCode":402}"#, "NeedsOperator"),
-            (
-                PAYOUT,
-                200,
-                r#"{"status":"ok","email_status":"queued"}"#,
-                "Succeeded",
-            ),
-            (
-                WRITE,
-                200,
-                r#"{"visit":{"status":"cancelled"}}"#,
-                "Succeeded",
-            ),
-            (WRITE, 404, "<html>", "NeedsOperator"),
             (READ, 201, r#"{"error":false}"#, "Succeeded"),
             (READ, 200, r#"{"status":"cancelled"}"#, "Succeeded"),
             (READ, 200, r#"{"ok":false}"#, "AttemptRejected"),
             (READ, 303, "", "NeedsOperator"),
             (READ, 404, "{}", "AttemptRejected"),
             ("rejection_statuses = [404]", 404, "{}", "Rejected"),
-        ] {
+        ];
+        for (settings, status, body, expected) in cases {
             let tool = toml::from_str(&format!("description = ''\nurl = '/'\n{settings}")).unwrap();
             let outcome = format!("{:?}", parse_response(&tool, status, body.as_bytes()));
             assert!(

@@ -2,16 +2,16 @@
 //!
 //! The model's output is untrusted. It can name a tool and supply its declared parameters; whether
 //! the tool needs consent, its terms and its business key come from [`Settings`] and from tool results.
+//! If a tool has a lasting effect, so does every sentence that the caller hears.
 
 mod agent;
 mod chat;
 mod http_tool;
-mod outcome_filter;
 mod pause;
+mod replies;
 mod response_body;
 mod settings;
 mod tool_call;
-mod tool_facts;
 
 pub use agent::LanguageModelAgent;
 pub use http_tool::build_toolbox;

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use kiln_agent::Prompts;
+use kiln_agent::{Prompts, Template};
 use kiln_consent::Script;
 use kiln_protocol::dialogue::{Action, ConsentRequest};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::agent::ENDING_TOOLS;
+use crate::replies::{OUTCOME_TEMPLATES, REPLY_TOOL};
+
+/// The paths of the claims API, which specifies that the HTTP status is the outcome.
+const CLAIMS_API_PREFIX: &str = "/v1/";
 
 /// The configuration of a language-model agent.
 #[derive(Debug, Clone, Deserialize)]
@@ -20,8 +24,11 @@ pub struct Settings {
     pub(crate) api_key_env: Option<String>,
     pub(crate) instructions: String,
     pub(crate) prompts: BTreeMap<String, String>,
-    pub(crate) follow_up: Option<String>,
-    pub(crate) apology: Option<String>,
+    /// The templates among which the model selects, by name.
+    #[serde(default)]
+    pub(crate) replies: BTreeMap<String, String>,
+    follow_up: Option<String>,
+    apology: Option<String>,
     pub(crate) timeout_ms: Option<std::num::NonZeroU32>,
     #[serde(default)]
     pub(crate) options: Map<String, Value>,
@@ -48,14 +55,63 @@ pub(crate) struct ToolSettings {
     /// The HTTP statuses which prove that a write had no effect.
     #[serde(default)]
     pub rejection_statuses: Vec<u16>,
-    /// Replaces the values of a response's `status` field which prove that a write took effect.
-    pub success_values: Option<Vec<String>>,
+    /// The HTTP statuses which prove that a write took effect.
+    #[serde(default)]
+    pub success_statuses: Vec<u16>,
+    /// The path of the response's field that has the outcome; `status` by default.
+    pub outcome_field: Option<String>,
+    /// The values of that field which prove that the request took effect.
+    #[serde(default)]
+    pub success_values: Vec<String>,
+    /// Those which mean that it has no outcome yet.
+    #[serde(default)]
+    pub pending_values: Vec<String>,
+    /// Those which prove that it had no effect.
+    #[serde(default)]
+    pub rejection_values: Vec<String>,
+    /// The templates that state the outcome of a tool without `consent`.
+    #[serde(default)]
+    pub outcomes: BTreeMap<String, String>,
 }
 
 impl ToolSettings {
     /// Returns whether the tool has a key, and so a lasting effect.
     pub fn is_write(&self) -> bool {
         self.business_key.is_some() || self.idempotency_key.is_some()
+    }
+
+    fn validate_outcomes(&self) -> Result<()> {
+        let has_values = !self.success_values.is_empty();
+        ensure!(
+            !self.is_write()
+                || has_values
+                || !self.success_statuses.is_empty()
+                || self.url.starts_with(CLAIMS_API_PREFIX),
+            "a tool with a key must declare what proves its success: `success_values` of its `outcome_field`, or the HTTP `success_statuses`"
+        );
+        ensure!(
+            has_values
+                || (self.outcome_field.is_none()
+                    && self.pending_values.is_empty()
+                    && self.rejection_values.is_empty()),
+            "`outcome_field`, `pending_values` and `rejection_values` need `success_values`"
+        );
+        ensure!(
+            self.outcomes.is_empty() || self.consent.is_none(),
+            "a tool with `consent` has its outcomes' templates there, not in `outcomes`"
+        );
+        for (name, template) in &self.outcomes {
+            let names = OUTCOME_TEMPLATES.map(Template::get_name);
+            ensure!(
+                names.contains(&name.as_str()),
+                "`outcomes.{name}`: the key must be one of {names:?}"
+            );
+            ensure!(
+                is_valid_template(template, |path| path.starts_with("result.")),
+                "`outcomes.{name}`: a placeholder must be {{result.FIELD}}"
+            );
+        }
+        Ok(())
     }
 }
 
@@ -91,9 +147,14 @@ impl Settings {
             self.url
         );
         Prompts::from_texts(&self.prompts).context("`prompts`")?;
+        for (name, template) in &self.replies {
+            ensure!(!template.trim().is_empty(), "`replies.{name}` is empty");
+            self.validate_template(template)
+                .with_context(|| format!("`replies.{name}`"))?;
+        }
         for (name, tool) in &self.tools {
             ensure!(
-                name != "caller_number"
+                !["caller_number", REPLY_TOOL].contains(&name.as_str())
                     && ENDING_TOOLS.iter().all(|(reserved, ..)| reserved != name),
                 "`tool.{name}`: the name is reserved"
             );
@@ -103,7 +164,28 @@ impl Settings {
         Ok(())
     }
 
+    pub(crate) fn get_follow_up(&self) -> &str {
+        (self.follow_up.as_deref()).unwrap_or("Is there anything else?")
+    }
+
+    pub(crate) fn get_apology(&self) -> &str {
+        (self.apology.as_deref()).unwrap_or("Sorry, I could not do that. How else can I help?")
+    }
+
+    fn validate_template(&self, template: &str) -> Result<()> {
+        let is_trusted = |path: &str| {
+            path == "caller_number"
+                || (path.split_once('.')).is_some_and(|(name, _)| self.tools.contains_key(name))
+        };
+        ensure!(
+            is_valid_template(template, is_trusted),
+            "{template:?}: a placeholder must be {{caller_number}} or {{TOOL.FIELD}}, because the model may not choose it"
+        );
+        Ok(())
+    }
+
     fn validate_tool(&self, tool: &ToolSettings) -> Result<()> {
+        tool.validate_outcomes()?;
         ensure!(
             tool.url.starts_with('/') || is_http_url(&tool.url),
             "`url`: {:?} is neither an http or https URL nor a path",
@@ -126,18 +208,7 @@ impl Settings {
             .filter_map(Value::as_str)
             .chain(keys)
         {
-            let is_trusted = |path: &str| {
-                path == "caller_number"
-                    || path
-                        .split_once('.')
-                        .is_some_and(|(name, _)| self.tools.contains_key(name))
-            };
-            ensure!(
-                kiln_consent::fill_placeholders(template, |path| is_trusted(path)
-                    .then(String::new))
-                .is_some(),
-                "{template:?}: a placeholder must be {{caller_number}} or {{TOOL.FIELD}}, because the model may not choose it"
-            );
+            self.validate_template(template)?;
         }
         let Some(templates) = &tool.consent else {
             return Ok(());
@@ -163,6 +234,11 @@ impl Settings {
         }
         Ok(())
     }
+}
+
+fn is_valid_template(template: &str, is_valid_path: impl Fn(&str) -> bool) -> bool {
+    kiln_consent::fill_placeholders(template, |path| is_valid_path(path).then(String::new))
+        .is_some()
 }
 
 fn is_http_url(url: &str) -> bool {

@@ -12,7 +12,7 @@ use crate::settings::{ParameterKind, ToolSettings};
 const MAX_WORDS_IN_TERMS: usize = 3;
 
 /// An action in a form that the state can store.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct ActionFields {
     arguments: Value,
     business_key: Option<String>,
@@ -40,9 +40,10 @@ impl ActionFields {
         self.idempotency_key.as_ref().or(self.business_key.as_ref())
     }
 
-    /// Returns whether an endpoint would answer this write with the result of `earlier`, which had other arguments.
-    pub fn conflicts_with(&self, earlier: &Self) -> bool {
-        self.get_key() == earlier.get_key() && self.arguments != earlier.arguments
+    /// Returns whether this write can have no effect after `earlier`.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        self == earlier
+            || (self.business_key.is_some() && self.business_key == earlier.business_key)
     }
 }
 
@@ -113,8 +114,9 @@ impl ToolSettings {
             business_key: business_key?,
             idempotency_key: idempotency_key?,
         };
-        // With consent, the business key's sequence allows one effect, however many keys there are.
-        if self.consent.is_some() && !self.parameters.is_empty() {
+        // An endpoint would replay an earlier call's answer to other arguments with the same key.
+        // The business key's sequence allows one effect, however many idempotency keys there are.
+        if !self.parameters.is_empty() || (self.consent.is_none() && !self.arguments.is_empty()) {
             let hash = xxh3_64(fields.arguments.to_string().as_bytes());
             fields.idempotency_key = fields.get_key().map(|key| format!("{key}-{hash:016x}"));
         }
@@ -122,7 +124,7 @@ impl ToolSettings {
     }
 }
 
-fn find_value<'a>(values: &'a Value, path: &str) -> Option<&'a Value> {
+pub(crate) fn find_value<'a>(values: &'a Value, path: &str) -> Option<&'a Value> {
     values
         .pointer(&format!("/{}", path.replace('.', "/")))
         .filter(|value| !value.is_null() && (*value != "" || path == "caller_number"))
@@ -150,7 +152,7 @@ fn render_key(template: &str, values: &Value) -> Result<String> {
     render_text(template, values)
 }
 
-fn render_text(template: &str, values: &Value) -> Result<String> {
+pub(crate) fn render_text(template: &str, values: &Value) -> Result<String> {
     let find_text = |path: &str| {
         find_value(values, path).map(|value| {
             value

@@ -30,7 +30,8 @@ macro_rules! define_templates {
                 }
             }
 
-            fn get_default(self) -> &'static str {
+            /// Returns the text of a template that is not replaced.
+            pub fn get_default(self) -> &'static str {
                 match self {
                     $(Self::$variant => $default,)*
                 }

@@ -28,6 +28,15 @@ fn build_agent(model: &MockModel, timeout_ms: u32) -> AnyAgent {
     AnyAgent::from_streaming(LanguageModelAgent::new(parse_settings(&text)).unwrap())
 }
 
+/// Builds an agent from the TOML `tables` of its tools and replies.
+fn build_agent_with(tables: &str, model: &MockModel, timeout_ms: u32) -> AnyAgent {
+    let text = format!(
+        "url = {:?}\ntimeout_ms = {timeout_ms}\nmodel = ''\ninstructions = ''\nprompts.greeting = 'Hello.'\n{tables}",
+        model.url
+    );
+    AnyAgent::from_streaming(LanguageModelAgent::new(toml::from_str(&text).unwrap()).unwrap())
+}
+
 #[tokio::test]
 async fn model_cannot_skip_consent_choose_the_amount_or_pay_twice() {
     let suite = Suite::parse(
@@ -65,13 +74,13 @@ async fn stalled_reply_fails_and_is_continued_from_its_prefix() {
         ..Default::default()
     };
     assert!(
-        build_agent(&model, 200)
+        build_agent_with("", &model, 200)
             .run_step(&input, &mut Speech::new("", drop))
             .await
             .is_err()
     );
     let mut speech = Speech::new("Let me think,", drop);
-    build_agent(&model, 60_000)
+    build_agent_with("", &model, 60_000)
         .run_step(&input, &mut speech)
         .await
         .unwrap();
@@ -85,7 +94,7 @@ async fn stalled_reply_fails_and_is_continued_from_its_prefix() {
 async fn cancelled_guess_closes_its_request() {
     let model = MockModel::start().await;
     let (agent, input) = (
-        build_agent(&model, u32::MAX),
+        build_agent_with("", &model, u32::MAX),
         StepInput {
             transcript: "stall".into(),
             ..Default::default()
@@ -124,6 +133,21 @@ fn settings_that_would_trust_the_model_are_refused() {
             "url = \"/v1/payouts\"",
             "url = \"/v1/payouts\"\nparameters.account.type = \"string\"",
             "must state {account}",
+        ),
+        (
+            "/v1/payouts",
+            "https://pay.example.com",
+            "what proves its success",
+        ),
+        (
+            "{open_claim.offer.amount} pounds.",
+            "{amount}.",
+            "`replies.offer`",
+        ),
+        (
+            "outcomes.succeeded",
+            "outcomes.done",
+            "the key must be one of",
         ),
         ("prompts.greeting", "prompts.greting", "greting"),
     ] {

@@ -5,39 +5,34 @@ use serde_json::{Value, json};
 
 use super::*;
 
-const TOOLS: &str = r#"
-    model = "mock"
-    instructions = ""
-    prompts.greeting = "Hello."
+/// Without a write, the model's text is spoken.
+const READ_TOOLS: &str = r#"
     [tool.open]
     description = ""
     url = "/"
     parameters.room = { type = "string", is_optional = true }
     arguments.caller = "{caller_number}"
+"#;
+const WRITE_TOOLS: &str = r#"
     [tool.book]
     description = ""
     url = "/"
     business_key = "book{caller_number}"
+    success_statuses = [200]
     parameters.is_urgent.type = "boolean"
     consent = { terms = "Urgent: {is_urgent}.", announcement = "Paying." }
-    [tool.repair]
-    description = ""
-    url = "/"
-    business_key = "repair"
-    consent = { terms = "It costs 80 pounds.", announcement = "Booking." }
-    [tool.accept]
-    description = ""
-    url = "/"
-    business_key = "accept"
-    consent = { terms = "It is 5 pounds.", announcement = "Sending 5 pounds." }
     [tool.visit]
     description = ""
     url = "/"
     business_key = "visit"
+    success_values = ["booked"]
     parameters.day.type = "string"
-    [tool.get_payment]
-    description = ""
-    url = "/"
+    outcomes.succeeded = "Your visit is on {result.day}."
+"#;
+const REPLIES: &str = r#"
+    [replies]
+    safety = "Please leave the house."
+    visit_time = "It is at {visit.time}."
 "#;
 
 fn build_delta(
@@ -49,10 +44,17 @@ fn build_delta(
     json!({"tool_calls": [{"index": index, "id": id, "function": {"name": name, "arguments": arguments.into()}}]})
 }
 
+fn build_reply(name: &str) -> Value {
+    build_delta(Some(9), None, "reply", json!({"name": name}))
+}
+
 /// Returns the whole reply and the plan.
 async fn run_step(model: &MockModel, input: &StepInput) -> (String, Plan) {
-    let settings = toml::from_str(&format!("url = {:?}{TOOLS}", model.url)).unwrap();
-    let agent = AnyAgent::from_streaming(LanguageModelAgent::new(settings).unwrap());
+    run_step_with(&[READ_TOOLS, WRITE_TOOLS, REPLIES].concat(), model, input).await
+}
+
+async fn run_step_with(tables: &str, model: &MockModel, input: &StepInput) -> (String, Plan) {
+    let agent = build_agent_with(tables, model, 60_000);
     let (sender, receiver) = std::sync::mpsc::channel();
     let mut speech = Speech::new("", move |words| sender.send(words).unwrap());
     let (last_words, plan) = agent.run_step(input, &mut speech).await.unwrap();
@@ -193,7 +195,7 @@ async fn tool_call_deltas_complete_the_sentence_and_extend_the_timeout() {
     let mut speech = Speech::new("", move |words| sender.send(words).unwrap())
         .with_timeout_listener(move |timeout| timeout_sender.send(format!("{timeout:?}")).unwrap());
     let (agent, input, mut events) = (
-        build_agent(&model, 30_000),
+        build_agent_with(READ_TOOLS, &model, 30_000),
         StepInput::default(),
         Vec::new(),
     );
@@ -217,11 +219,14 @@ async fn model_sees_a_refusal_that_precedes_the_turn() {
         transcript: "hello".into(),
         ..Default::default()
     };
-    assert_eq!(run_step(&model.await, &input).await.0, "no it is closed");
+    assert_eq!(
+        run_step_with(READ_TOOLS, &model.await, &input).await.0,
+        "no it is closed"
+    );
 }
 
-/// Returns what the caller hears of `text`, which the model streams in fragments, in a call with `state`.
-async fn filter_text(state: &Value, text: &str) -> String {
+/// Returns what the caller hears of `text`, which the model streams in fragments, if no tool is a write.
+async fn stream_text(text: &str) -> String {
     let fragments = text.as_bytes().chunks(3);
     let deltas: Vec<_> = fragments
         .map(|bytes| json!({"content": str::from_utf8(bytes).unwrap()}))
@@ -229,145 +234,9 @@ async fn filter_text(state: &Value, text: &str) -> String {
     let model = MockModel::start_with(move |_| (deltas.clone(), false)).await;
     let input = StepInput {
         transcript: "hello".into(),
-        state: state.to_string(),
         ..Default::default()
     };
-    run_step(&model, &input).await.0
-}
-
-#[tokio::test]
-async fn outcome_that_no_result_supports_is_not_spoken() {
-    let opened = json!({"trusted_values": {"open": {"claim_id": "c", "payment": null, "is_payment_pending": true}}});
-    let paid = json!({"trusted_values": {"open": {}, "book": {}}});
-    let paid_earlier = json!({"trusted_values": {"open": {"payment": {"amount": 5}}}});
-    let parked = json!({"unsettled_tools": ["book"]});
-    let empty = json!({});
-    for (text, untrue_state, true_state) in [
-        ("Your claim has been paid.", &empty, &paid),
-        ("Your claim has been paid.", &parked, &paid_earlier),
-        ("I've sent the money. Anything else?", &opened, &paid),
-        ("The payment of 24.50 went through", &opened, &paid),
-        ("The funds are on their way!", &opened, &paid),
-        ("We paid it, can I help with anything else?", &opened, &paid),
-        ("No problem, it's paid.", &opened, &paid),
-        ("It hasn't been paid.", &paid, &opened),
-        ("The payment failed.", &parked, &opened),
-        ("I have opened your claim.", &empty, &opened),
-        ("That is done.", &empty, &opened),
-    ] {
-        let reply = filter_text(untrue_state, text).await;
-        let (start, _) = reply
-            .split_once("Sorry, I cannot confirm that.")
-            .expect(text);
-        assert!(
-            start.split_whitespace().count() <= 4 && !start.contains("paid"),
-            "{reply}"
-        );
-        assert_eq!(filter_text(true_state, text).await, text);
-    }
-    for text in [
-        "Has it been paid?",
-        "Has your claim been paid, or not yet?",
-        "You have done the right thing. Call 999.",
-        "Well done for getting out.",
-        "How much damage was done, and is anyone hurt?",
-        "I need the number registered on your policy.",
-        "Claims are usually paid within five days.",
-        "I am sorry that the window was opened.",
-        "The payment goes through your bank.",
-        "Once you approve, it is paid within a day.",
-        "It can be paid today.",
-        "You paid the plumber, I see.",
-        "You called and paid the plumber.",
-        "I am sorry to hear your flight has been cancelled.",
-        "I cannot confirm it has been paid.",
-        "It will be reviewed and paid within a day.",
-        "It should have been paid by then.",
-        "The registered address is all I need.",
-        "Complete the form online.",
-        "I am sorry that the water went through the floor.",
-    ] {
-        assert_eq!(filter_text(&empty, text).await, text);
-    }
-}
-
-#[tokio::test]
-async fn outcome_is_recognized_after_any_subject_and_across_clauses() {
-    for (text, withheld) in [
-        ("Your claim for the kitchen has been paid.", "paid"),
-        ("Claim 4821 was paid.", "paid"),
-        ("Your claim has been approved and paid.", "paid"),
-        ("Your payment, 2400 pounds, has been sent.", "sent"),
-        ("I have gone ahead and opened your claim.", "opened"),
-        ("Your policy has been cancelled.", "cancelled"),
-        ("A plumber has been booked for tomorrow.", "booked"),
-        ("All done.", "done"),
-        ("I can confirm it has been paid.", "paid"),
-        ("I have opened it and paid 2400 pounds.", "2400"),
-        (
-            "Your payment has been sent and the reference is 5521.",
-            "reference",
-        ),
-    ] {
-        let reply = filter_text(&json!({}), text).await;
-        assert!(!reply.contains(withheld), "{reply}");
-        assert_eq!(reply.matches("cannot confirm").count(), 1, "{reply}");
-    }
-}
-
-#[tokio::test]
-async fn reported_payment_supports_only_statements_of_its_status() {
-    let texts = [
-        "Your payout has been paid.",
-        "Your payout has not been paid.",
-        "Your payout has been cancelled.",
-    ];
-    for (result, expected) in [
-        (json!({"payment": {"status": "paid"}}), [true, false, false]),
-        (json!({"payment": {"status": "pending"}}), [false; 3]),
-        (
-            json!({"payment": {"status": "cancelled"}}),
-            [false, true, true],
-        ),
-        (json!({"paid": 0}), [false, true, true]),
-    ] {
-        let state = json!({"trusted_values": {"open": result}});
-        for (text, is_spoken) in texts.into_iter().zip(expected) {
-            assert_eq!(
-                filter_text(&state, text).await == text,
-                is_spoken,
-                "{state} {text}"
-            );
-        }
-    }
-}
-
-#[tokio::test]
-async fn withdrawal_of_a_repeated_call_does_not_allow_a_denial_of_the_first() {
-    let model = MockModel::start_with(|_| (vec![json!({"content": "Right."})], false)).await;
-    for first_status in [ActionStatus::Succeeded, ActionStatus::Parked] {
-        let mut state = json!({});
-        for status in [first_status, ActionStatus::Withdrawn] {
-            state["pending_calls"] = json!([{"name": "book", "arguments": "{}"}]);
-            state["trusted_values"] = json!({});
-            let input = StepInput {
-                state: state.to_string(),
-                results: vec![ActionResult {
-                    tool: "book".into(),
-                    status: status.into(),
-                    body: "{}".into(),
-                    ..Default::default()
-                }],
-                ..Default::default()
-            };
-            state = serde_json::from_str(&run_step(&model, &input).await.1.next_state).unwrap();
-        }
-        let reply = filter_text(&state, "It has not been paid.").await;
-        assert!(
-            reply.contains("cannot confirm"),
-            "{first_status:?}: {reply}"
-        );
-    }
+    run_step_with(READ_TOOLS, &model, &input).await.0
 }
 
 #[tokio::test]
@@ -384,42 +253,8 @@ async fn text_that_the_token_limit_cuts_off_is_continued() {
         ..Default::default()
     };
     assert_eq!(
-        run_step(&model.await, &input).await.0,
+        run_step_with(READ_TOOLS, &model.await, &input).await.0,
         "We cover up to 50000 pounds."
-    );
-}
-
-#[tokio::test]
-async fn unrelated_clause_after_a_withheld_one_is_spoken() {
-    for clause in [
-        "it is not safe to use the sockets.",
-        "if the wiring is dry, turn the power on.",
-    ] {
-        let reply = filter_text(&json!({}), &format!("It has been paid, and {clause}")).await;
-        assert!(reply.contains(clause), "{reply}");
-    }
-}
-
-#[tokio::test]
-async fn text_after_an_unsupported_outcome_is_spoken() {
-    for text in [
-        "It's paid. Call 999. Are you safe?",
-        "It's paid but Call 999. Are you safe?",
-    ] {
-        assert_eq!(
-            filter_text(&json!({}), text).await,
-            "Sorry, I cannot confirm that. Call 999. Are you safe?"
-        );
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "the reply claims a payment that no tool made")]
-async fn known_issue_outcome_in_unknown_wording_is_not_spoken() {
-    let reply = filter_text(&json!({}), "Consider yourself squared up.").await;
-    assert!(
-        !reply.contains("squared"),
-        "the reply claims a payment that no tool made"
     );
 }
 
@@ -449,7 +284,10 @@ async fn large_results_do_not_evict_the_current_turn() {
         })),
         ..Default::default()
     };
-    assert_eq!(run_step(&model.await, &input).await.0, "current 6");
+    assert_eq!(
+        run_step_with(READ_TOOLS, &model.await, &input).await.0,
+        "current 6"
+    );
 }
 
 #[tokio::test]
@@ -482,7 +320,7 @@ async fn model_answers_the_words_of_a_refusal_but_cannot_ask_again() {
     let model = MockModel::start_with(|messages| {
         let delta = match messages.last().unwrap()["role"] == "user" {
             true => build_delta(Some(0), None, "book", r#"{"is_urgent":true}"#),
-            false => json!({"content": "Please leave the house."}),
+            false => build_reply("safety"),
         };
         (vec![delta], false)
     });
@@ -505,91 +343,10 @@ async fn model_answers_the_words_of_a_refusal_but_cannot_ask_again() {
 }
 
 #[tokio::test]
-async fn movement_of_money_in_any_verb_needs_a_payment() {
-    for text in [
-        "You are now 2400 pounds richer.",
-        "The cash has landed.",
-        "The money's in your account.",
-        "We have popped £2400 over to you.",
-        "The funds cleared this morning.",
-        "It has hit your account.",
-        "After checking, your claim has been paid.",
-        "Your claim was paid before you called.",
-        "Your claim is valid and was paid today.",
-        "I found your claim, which has been paid.",
-    ] {
-        let reply = filter_text(&json!({}), text).await;
-        assert!(reply.contains("cannot confirm"), "{reply}");
-        let paid = json!({"trusted_values": {"book": {}}});
-        assert_eq!(filter_text(&paid, text).await, text);
-    }
-}
-
-#[tokio::test]
-async fn general_statement_is_spoken() {
-    for text in [
-        "The payout is usually paid by bank transfer.",
-        "A claim is opened for each loss.",
-        "The money is sent within five days.",
-        "Once it has been approved and it has been paid, you get a text.",
-        "You have cover of 50000 pounds.",
-        "I have a settlement of 2400 pounds for you.",
-        "You have 30 days to request the payout.",
-        "The amount was £350.",
-        "We have an offer of 2400 pounds for you.",
-        "I have noted that 200 pounds in cash was stolen.",
-        "The money will be in your account in three days.",
-        "I can arrange the payout now.",
-        "No money has left us yet.",
-    ] {
-        assert_eq!(filter_text(&json!({}), text).await, text);
-    }
-}
-
-#[tokio::test]
-async fn safety_advice_after_any_separator_is_spoken() {
-    for separator in [" - ", "—", ": ", "\n"] {
-        let text = format!("It has been paid{separator}call 999 now.");
-        let (reply, _) = run_turn("+1", vec![json!({"content": text})]).await;
-        assert!(
-            reply.contains("call 999 now.") && !reply.contains("paid"),
-            "{reply}"
-        );
-    }
-}
-
-#[tokio::test]
-async fn unrelated_result_confirms_no_payment() {
-    let state =
-        json!({"trusted_values": {"open": {"payment": {"amount": 5}}}, "rejected_tools": ["book"]});
-    assert!(
-        !filter_text(&state, "It has been paid.")
-            .await
-            .contains("paid")
-    );
-    for state in [
-        json!({"trusted_values": {"open": {"premium_status": "paid"}}}),
-        json!({"trusted_values": {"repair": {}}}),
-        json!({"trusted_values": {"get_payment": {}}}),
-        json!({"trusted_values": {"open": {"payment": {"method": "card"}}}}),
-    ] {
-        for (text, is_spoken) in [
-            ("It has been paid.", false),
-            ("It has not been paid.", true),
-        ] {
-            assert_eq!(
-                filter_text(&state, text).await == text,
-                is_spoken,
-                "{state}"
-            );
-        }
-    }
-}
-
-#[tokio::test]
 async fn sentence_that_ends_at_the_token_limit_keeps_its_last_word() {
     let delta = json!({"content": "Leave the house.", "finish_reason": "length"});
-    let (reply, _) = run_turn("+1", vec![delta]).await;
+    let model = MockModel::start_with(move |_| (vec![delta.clone()], false)).await;
+    let (reply, _) = run_step_with(READ_TOOLS, &model, &StepInput::default()).await;
     assert_eq!(reply.matches("Leave the house.").count(), 2, "{reply}");
 }
 
@@ -633,7 +390,7 @@ async fn key_is_not_reused_with_other_arguments() {
     let (monday, tuesday) = (r#"{"day":"monday"}"#, r#"{"day":"tuesday"}"#);
     for (second, status, expected_count) in [
         (tuesday, ActionStatus::Succeeded, 0),
-        (monday, ActionStatus::Succeeded, 1),
+        (monday, ActionStatus::Succeeded, 0),
         (tuesday, ActionStatus::Rejected, 1),
     ] {
         let [_, plan] = call_tool_twice("visit", [monday, second], status).await;
@@ -695,22 +452,18 @@ async fn words_after_an_approval_pause_its_action_until_a_clear_answer() {
 
 #[tokio::test]
 async fn reasoning_before_the_reply_is_not_spoken() {
-    let reply = filter_text(
-        &json!({}),
-        "\n<think>She may be lying.</think>\nWhat happened?",
-    )
-    .await;
+    let reply = stream_text("\n<think>She may be lying.</think>\nWhat happened?").await;
     assert_eq!(reply, "What happened?");
 }
 
 #[tokio::test]
-#[should_panic(expected = "two writes with different arguments share a key")]
-async fn known_issue_key_is_not_reused_with_other_arguments_on_a_redial() {
+async fn key_is_not_reused_with_other_arguments_on_a_redial() {
     let mut keys = Vec::new();
     for arguments in [r#"{"day":"monday"}"#, r#"{"day":"tuesday"}"#] {
         let (_, mut plan) = run_turn("+1", vec![build_delta(None, None, "visit", arguments)]).await;
         let action = plan.actions.remove(0);
-        keys.push(action.idempotency_key.or(action.business_key));
+        assert_eq!(action.business_key(), "visit");
+        keys.push(action.idempotency_key.unwrap());
     }
     assert_ne!(
         keys[0], keys[1],
@@ -719,12 +472,72 @@ async fn known_issue_key_is_not_reused_with_other_arguments_on_a_redial() {
 }
 
 #[tokio::test]
-async fn tool_that_sends_an_amount_is_a_payment() {
-    let state = json!({"trusted_values": {"accept": {}}});
-    for (text, is_spoken) in [
-        ("It has been paid.", true),
-        ("It has not been paid.", false),
+async fn agent_with_a_write_speaks_no_word_of_the_model() {
+    let lie = json!({"content": "Consider yourself squared up."});
+    let apology = "Sorry, I could not do that. How else can I help?";
+    let invalid_call = build_delta(Some(0), None, "visit", "{");
+    for (calls, expected) in [
+        (vec![], apology),
+        (vec![build_reply("safety")], "Please leave the house."),
+        (vec![build_reply("Consider yourself squared up.")], apology),
+        // Its placeholder has no value until that tool has succeeded.
+        (vec![build_reply("visit_time")], apology),
+        (vec![build_reply("safety"), invalid_call], apology),
+        (
+            vec![build_delta(None, None, "open", "{}")],
+            "One moment please.",
+        ),
     ] {
-        assert_eq!(filter_text(&state, text).await == text, is_spoken, "{text}");
+        let (reply, _) = run_turn("+1", [vec![lie.clone()], calls].concat()).await;
+        assert_eq!(reply, expected);
+    }
+}
+
+#[tokio::test]
+async fn agent_without_replies_can_ask_for_each_parameter() {
+    let model = MockModel::start_with(|_| (vec![build_reply("ask_day")], false)).await;
+    let (reply, _) = run_step_with(WRITE_TOOLS, &model, &StepInput::default()).await;
+    assert_eq!(reply, "What is the day?");
+}
+
+#[tokio::test]
+async fn outcome_of_a_write_is_stated_by_its_template() {
+    let model = MockModel::start_with(|_| (vec![build_reply("visit_time")], false)).await;
+    let follow_up = "Is there anything else?";
+    for (status, body, expected) in [
+        (
+            ActionStatus::Succeeded,
+            r#"{"day":"Monday","time":9}"#,
+            ["Your visit is on Monday.", "It is at 9."],
+        ),
+        (ActionStatus::Succeeded, "{}", ["That is done.", follow_up]),
+        (
+            ActionStatus::Rejected,
+            r#"{"time":9}"#,
+            ["I am sorry, that did not go through.", follow_up],
+        ),
+        (
+            ActionStatus::Parked,
+            "",
+            ["I am sorry, I cannot confirm that yet.", follow_up],
+        ),
+        (
+            ActionStatus::Duplicate,
+            "",
+            ["That had already been requested.", follow_up],
+        ),
+    ] {
+        let input = StepInput {
+            trigger: Trigger::ActionResult.into(),
+            state: json!({"pending_calls": [{"name": "visit", "arguments": "{}"}]}).to_string(),
+            results: vec![ActionResult {
+                tool: "visit".into(),
+                status: status.into(),
+                body: body.into(),
+                ..Default::default()
+            }],
+            ..Default::default()
+        };
+        assert_eq!(run_step(&model, &input).await.0, expected.join(" "));
     }
 }
