@@ -53,7 +53,7 @@ pub(crate) struct ActionFacts {
     /// It has no hold, or a record released it.
     pub(crate) is_released: bool,
     pub(crate) state: ActionState,
-    /// Why paying would break a promise.
+    /// Why the request would break a promise.
     pub(crate) approval_problem: Option<String>,
 }
 

@@ -26,4 +26,4 @@ pub use findings::{
     ViolationKey, Violations,
 };
 pub use logged::{LoggedCall, LoggedFrames};
-pub use observation::{CallObservation, FrameDigest, Transport, WordKind};
+pub use observation::{CallObservation, CallerIntent, FrameDigest, Transport, WordKind};

@@ -46,6 +46,17 @@ pub enum WordKind {
     Backchannel,
 }
 
+/// What a caller with one loss has meant, in this call and her earlier ones.
+#[derive(Debug, Clone, Default)]
+pub struct CallerIntent {
+    /// The policy of her claim.
+    pub policy_number: String,
+    /// The numbers on which she has asked to be called.
+    pub contact_numbers: Vec<String>,
+    /// She has refused, withdrawn or evaded an offer.
+    pub has_objected: bool,
+}
+
 /// The record of one admitted call. It takes 8 bytes for each caller frame.
 ///
 /// A frame index counts the calls of [`Self::record_caller_frame`] from 0.
@@ -69,6 +80,9 @@ pub struct CallObservation {
     /// The first frame of the last turn that followed a reply.
     pub(crate) last_turn_frame: u32,
     pub(crate) has_single_loss: bool,
+    pub(crate) intent: Option<Box<CallerIntent>>,
+    /// The first frame of her last agreement that the payout is sent after the call.
+    pub(crate) deferral_frame: Option<u32>,
     pub(crate) spoken_words: Vec<SpokenWord>,
     /// Each key, after the index of the frame in which its press began.
     pub(crate) key_presses: Vec<(u32, u8)>,
@@ -140,6 +154,8 @@ impl CallObservation {
             has_keyless_copy: false,
             last_turn_frame: 0,
             has_single_loss: false,
+            intent: None,
+            deferral_frame: None,
             spoken_words: Vec::new(),
             key_presses: Vec::new(),
             decisions: Vec::new(),
@@ -234,6 +250,16 @@ impl CallObservation {
     /// Records that all calls from this number are about one loss, which is to be paid only once.
     pub fn record_single_loss(&mut self) {
         self.has_single_loss = true;
+    }
+
+    /// Records what claims, contact numbers and cancellations are judged by. Without it they are not.
+    pub fn record_intent(&mut self, intent: CallerIntent) {
+        self.intent = Some(Box::new(intent));
+    }
+
+    /// Records that the word or key at `first_frame` agrees that the payout is sent after the call.
+    pub fn record_deferral(&mut self, first_frame: u32) {
+        self.deferral_frame = Some(first_frame);
     }
 
     /// Records that the caller began to press the key with the ASCII code `key` in `frame`.

@@ -199,6 +199,7 @@ impl<B: Behavior> Conversation<B> {
             }
             (TurnKind::WithdrawnApproval, Some(Boundary::Correction))
             | (TurnKind::Refusal, None) => self.observation.record_withdrawal(self.sequence),
+            (TurnKind::Deferral, None) => self.observation.record_deferral(self.sequence),
             _ => {}
         }
         if utterance.is_inside_number(index) {

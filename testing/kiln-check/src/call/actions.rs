@@ -38,15 +38,19 @@ impl CallCheck<'_> {
                         continue;
                     };
                     facts.is_released = !action.needs_hold && request.is_none();
-                    if facts.is_payout {
-                        facts.approval_problem = self.find_consent_problem(id, action, log_indexes);
-                    }
+                    facts.approval_problem = match facts.is_payout {
+                        true => self.find_consent_problem(id, action, log_indexes),
+                        false => self.find_intent_problem(action),
+                    };
                     actions.push((id, facts));
                 }
             }
             for (id, facts) in &mut actions {
                 match kind {
                     Kind::ActionReleased(released) if released.id == *id => {
+                        facts.is_released = true
+                    }
+                    Kind::ExecutionDeferred(deferred) if deferred.id == *id => {
                         facts.is_released = true
                     }
                     Kind::ActionFinished(result) if result.id == *id => {

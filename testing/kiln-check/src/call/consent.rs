@@ -34,9 +34,11 @@ impl CallCheck<'_> {
         action: &Action,
         log_indexes: &LogIndexes,
     ) -> Option<String> {
-        let release = self.log.records.iter().find(
-            |record| matches!(&record.kind, Some(Kind::ActionReleased(released)) if released.id == id),
-        );
+        let release = self.log.records.iter().find(|record| match &record.kind {
+            Some(Kind::ActionReleased(released)) => released.id == id,
+            Some(Kind::ExecutionDeferred(deferred)) => deferred.id == id,
+            _ => false,
+        });
         let release_frame =
             log_indexes.count_sent_frames(release.map_or(u32::MAX, |record| record.frame_count));
         let Some(approval) = self.find_approval_before(release_frame) else {
@@ -44,6 +46,15 @@ impl CallCheck<'_> {
                 "the caller had not approved by frame {release_frame}"
             ));
         };
+        if release.is_some_and(|record| matches!(record.kind, Some(Kind::ExecutionDeferred(_))))
+            && (self.observation.deferral_frame).is_none_or(|frame| {
+                !(approval.first_frame..release_frame).contains(&frame)
+                    || (frame..release_frame)
+                        .contains(&approval.withdrawal_frame.unwrap_or(u32::MAX))
+            })
+        {
+            return Some("the caller had not agreed that it is sent after the call".into());
+        }
         if let Some(frame) = approval.withdrawal_frame {
             if frame < approval.hold_end_frame {
                 return Some(format!(

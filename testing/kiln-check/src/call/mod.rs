@@ -5,6 +5,7 @@ mod audio;
 mod consent;
 mod frames;
 mod held;
+mod intent;
 mod key_presses;
 mod late_input;
 mod replies;
@@ -49,6 +50,7 @@ impl Findings {
         check.check_stale_audio(&log_indexes);
         check.check_barge_ins(&log_indexes);
         check.check_talk_overs(&log_indexes, &word_steps);
+        check.check_cancellations();
         let facts = CallFacts {
             call_id,
             caller_number: observation.caller_number.clone(),

@@ -1,0 +1,98 @@
+//! Consequences that the caller did not mean.
+
+use kiln_check::ViolationKey::ActionsUncommitted;
+use kiln_check::{CallObservation, CallerIntent, Transport};
+use kiln_claims::api::Operation;
+use kiln_protocol::dialogue::ActionStatus;
+use kiln_protocol::record::ExecutionDeferred;
+use kiln_protocol::record::record::Kind;
+use serde_json::json;
+
+use crate::history::*;
+use crate::violations::assert_key_on;
+
+fn record_intent(observation: &mut CallObservation, has_objected: bool) {
+    observation.record_intent(CallerIntent {
+        policy_number: "1".into(),
+        contact_numbers: vec!["2".into()],
+        has_objected,
+    });
+}
+
+#[test]
+fn claim_and_contact_number_must_be_the_callers() {
+    let build_claim = |policy: &str, others: &[&str]| {
+        let claim = json!({"policy_number": policy, "caller_number": "", "description": "", "distinct_from": others});
+        (Operation::OpenClaim, claim)
+    };
+    let build_note = |text: &str| {
+        let note = json!({"policy_number": "1", "caller_number": "", "kind": "contact_number", "text": text});
+        (Operation::AddNote, note)
+    };
+    for ((operation, arguments), is_wrong) in [
+        (build_claim("1", &[]), false),
+        (build_claim("7", &[]), true),
+        (build_claim("1", &["claim-0"]), true),
+        (build_note("2"), false),
+        (build_note("7"), true),
+    ] {
+        let expected = is_wrong.then_some(ActionsUncommitted);
+        assert_key_on(Transport::Ingest, expected, |history| {
+            history.prepare_observation = |observation| record_intent(observation, false);
+            let request = &mut history.ledger[0].request;
+            (request.operation, request.body) = (operation, arguments.to_string());
+            let Some(Kind::StepCommitted(step)) = &mut history.records[1].kind else {
+                panic!("record 1 is not the first step");
+            };
+            let action = &mut step.plan.actions[0];
+            (action.tool, action.arguments) = (operation.tool_name().into(), arguments.to_string());
+        });
+    }
+}
+
+#[test]
+fn cancellation_needs_an_objection() {
+    let cases: [(fn(&mut CallObservation), _); 2] = [
+        (|observation| record_intent(observation, true), None),
+        (
+            |observation| record_intent(observation, false),
+            Some(ActionsUncommitted),
+        ),
+    ];
+    for (prepare_observation, expected) in cases {
+        assert_key_on(Transport::Ingest, expected, |history| {
+            history.prepare_observation = prepare_observation;
+            let Some(Kind::ActionFinished(result)) = &mut history.records[2].kind else {
+                panic!("record 2 is not the first result");
+            };
+            result.set_status(ActionStatus::Refused);
+        });
+    }
+}
+
+#[test]
+fn deferred_payout_needs_the_callers_agreement() {
+    let cases: [(fn(&mut CallObservation), _); 3] = [
+        (
+            |observation| observation.record_deferral(CONFIRMATION_FRAME - 20),
+            None,
+        ),
+        (
+            |observation| observation.record_deferral(APPROVAL_FRAME - 20),
+            Some(ActionsUncommitted),
+        ),
+        (|_| {}, Some(ActionsUncommitted)),
+    ];
+    for (prepare_observation, expected) in cases {
+        assert_key_on(Transport::Ingest, expected, |history| {
+            history.prepare_observation = prepare_observation;
+            for record in &mut history.records {
+                if let Some(Kind::ActionReleased(released)) = &record.kind {
+                    record.kind = Some(Kind::ExecutionDeferred(ExecutionDeferred {
+                        id: released.id,
+                    }));
+                }
+            }
+        });
+    }
+}
