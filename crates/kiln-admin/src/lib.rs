@@ -50,6 +50,7 @@ pub use error::Error;
 pub use monitoring::spawn_monitoring_endpoint;
 pub use operators::{Operator, Role};
 pub use parked::{ActionList, ActionQuery};
+pub use recording::ExportedRecording;
 pub use resolution::{Batch, BatchReport, Decision, Resolution};
 pub use restore_guard::{RestoreGuard, Safeguards};
 pub use search::{CallList, CallListing, CallQuery, CallState};

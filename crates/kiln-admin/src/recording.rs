@@ -14,17 +14,30 @@ use crate::detail::{ActionState, Playback, decode_records, to_milliseconds};
 use crate::masking::{Mask, has_untranscribed_late_frames, list_untranscribed_frames};
 use crate::{Admin, Error, Role};
 
+/// A recording, and what it lacks.
+#[derive(Debug)]
+pub struct ExportedRecording {
+    /// The WAV file.
+    pub wav: Vec<u8>,
+    /// The times at which the agent's channel is silent, because audio that was played is not stored.
+    pub missing_agent_ms: Vec<Range<u64>>,
+}
+
 impl Admin {
     /// Returns a WAV file with the caller's audio on the left channel, and the agent's audio that
     /// was played on the right. Release 0.1.0 did not log the latter, so its calls have silence there.
     /// Late frames follow the end, so that every other frame keeps the time that the transcript gives it.
-    pub fn export_recording(&self, call_id: CallId) -> Result<Vec<u8>, Error> {
-        self.build_recording(call_id, Role::Administrator)
+    pub fn export_recording(&self, call_id: CallId) -> Result<ExportedRecording, Error> {
+        self.mix_recording(call_id, Role::Administrator)
     }
 
     /// Like [`Self::export_recording`], as an operator with `role` may hear it. Card and bank numbers
     /// are silent on both channels, because each may echo the other.
     pub fn build_recording(&self, call_id: CallId, role: Role) -> Result<Vec<u8>, Error> {
+        Ok(self.mix_recording(call_id, role)?.wav)
+    }
+
+    fn mix_recording(&self, call_id: CallId, role: Role) -> Result<ExportedRecording, Error> {
         let log = self.read_log(call_id)?;
         let frames = self.require_frames(&log)?;
         let playback = Playback::new(&frames);
@@ -41,6 +54,7 @@ impl Admin {
                 .map(|(_, frame)| frame.audio),
         );
         let mut agent_channel = vec![SILENT_FRAME; caller_channel.len()];
+        let mut missing_agent_ms: Vec<Range<u64>> = Vec::new();
         for record in &records {
             let Some(Kind::SegmentStarted(segment)) = &record.kind else {
                 continue;
@@ -50,10 +64,19 @@ impl Admin {
                 .iter()
                 .zip(segment.first_frame_index..)
             {
-                if let Some(frame) = agent_channel.get_mut(caller_index as usize)
-                    && let Some(audio) = sent_audio.get(&(segment.epoch, index))
-                {
-                    *frame = **audio;
+                let Some(frame) = agent_channel.get_mut(caller_index as usize) else {
+                    continue;
+                };
+                let [start_ms, end_ms] = [caller_index, caller_index + 1].map(to_milliseconds);
+                match (
+                    sent_audio.get(&(segment.epoch, index)),
+                    missing_agent_ms.last_mut(),
+                ) {
+                    (Some(audio), _) => *frame = **audio,
+                    (None, Some(last)) if (last.start..=last.end).contains(&start_ms) => {
+                        last.end = end_ms
+                    }
+                    (None, _) => missing_agent_ms.push(start_ms..end_ms),
                 }
             }
         }
@@ -86,8 +109,11 @@ impl Admin {
                 silence_frames(&mut agent_channel, range);
             }
         }
-        kiln_audio::wav::encode_wav(&[caller_channel.as_flattened(), agent_channel.as_flattened()])
-            .map_err(|error| std::io::Error::other(error).into())
+        let channels = [caller_channel.as_flattened(), agent_channel.as_flattened()];
+        Ok(ExportedRecording {
+            wav: kiln_audio::wav::encode_wav(&channels).map_err(std::io::Error::other)?,
+            missing_agent_ms,
+        })
     }
 
     /// Returns where the evidence of the first action that waits for an operator begins.

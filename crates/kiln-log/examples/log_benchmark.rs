@@ -224,7 +224,7 @@ fn run_writer(index: u64, shared: Arc<Shared>) -> Result<()> {
     };
     let mut generator = LoadGenerator {
         shared: shared.clone(),
-        writer: Writer::new(settings, rand::random()),
+        writer: Writer::new(settings, index as u32 % 3, rand::random()),
         calls: Vec::new(),
         frame: CallerFrame::new_zeroed(),
         takeover_start: None,

@@ -372,13 +372,11 @@ impl FrameBuffer {
         packed_frames.into()
     }
 
-    /// Like [`Self::copy_range`], for the array of [`SentFrame`] that is stored with those frames.
-    pub fn copy_sent_frames(&self, range: Range<u32>) -> Bytes {
-        let mut packed_frames = Vec::new();
-        for (block_range, block) in self.iter_pieces(&range) {
-            packed_frames.extend(decode_range(block, block_range.start, &range).1.as_bytes());
-        }
-        packed_frames.into()
+    /// Like [`Self::copy_range`], for the agent frames that are stored with those frames.
+    pub fn copy_sent_frames(&self, range: Range<u32>) -> Vec<SentFrame> {
+        (self.iter_pieces(&range))
+            .flat_map(|(block_range, block)| decode_range(block, block_range.start, &range).1)
+            .collect()
     }
 
     /// Iterates over the blocks and groups that overlap `range`.
@@ -538,7 +536,7 @@ mod tests {
             assert_eq!(buffer.copy_range(frame..end), expected.as_bytes());
             let shared = buffer.share_range(frame..end).concat();
             let sent_frames = build_sent_frames(frame..end);
-            assert_eq!(buffer.copy_sent_frames(frame..end), sent_frames.as_bytes());
+            assert_eq!(buffer.copy_sent_frames(frame..end), sent_frames);
             assert_eq!(
                 decode_range(&shared, frame, &(0..u32::MAX)),
                 (expected.to_vec(), sent_frames)

@@ -7,6 +7,7 @@
 //! The state machines do no I/O. They exchange encoded messages over connections that deliver in
 //! order or close.
 
+mod chunk;
 mod crash_file;
 mod driver;
 mod extent;
@@ -31,8 +32,8 @@ pub use reader::{CallLog, LiveCall, LiveCalls, LogReader, ReadError};
 pub use replica::{CrashRecordUpdate, Replay, Replica, ReplicaSettings, ReplicaStatistics};
 pub use wire::ProtocolError;
 pub use writer::{
-    AppendError, CallHandle, Claim, Flush, OpenError, OpenedCall, TakeoverError, Writer,
-    WriterEvent, WriterSettings, WriterStatistics,
+    AgentAudioCopies, AppendError, CallHandle, Claim, Flush, OpenError, OpenedCall, TakeoverError,
+    Writer, WriterEvent, WriterSettings, WriterStatistics,
 };
 
 const REPLICA_COUNT: usize = kiln_protocol::ZONE_COUNT as usize;
@@ -83,6 +84,12 @@ impl LogLength {
     pub const fn entry_count(self) -> u32 {
         self.frame_count + self.record_count
     }
+}
+
+/// Returns the slot that uploads a call's audio while that replica is healthy.
+#[inline]
+fn get_first_uploader(call_id: kiln_protocol::CallId) -> usize {
+    call_id.to_u128() as u32 as usize % REPLICA_COUNT
 }
 
 #[inline]

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use kiln_archive::{Archive, AudioPart, CallSummary, Manifest, Recording};
 use kiln_net::{BlockingConnection, ClusterAccess};
 use kiln_protocol::CallId;
-use kiln_protocol::frame::{SentFrame, parse_packed};
+use kiln_protocol::frame::SentFrame;
 use kiln_protocol::node::Service;
 use prost::Message as _;
 
+use crate::chunk::Chunk;
 use crate::fragments::Assembler;
 use crate::incarnation::Origin;
 use crate::stored_log::StoredLog;
@@ -57,7 +58,7 @@ pub struct CallLog {
     pub parts: Vec<AudioPart>,
     /// The last frames, which need not be in `parts`.
     recent_frames: Bytes,
-    recent_sent_frames: Bytes,
+    recent_sent_frames: Vec<SentFrame>,
 }
 
 impl From<Manifest> for CallLog {
@@ -75,15 +76,19 @@ impl From<Manifest> for CallLog {
             lost_entry_count: manifest.lost_entry_count,
             parts: manifest.parts,
             recent_frames: Bytes::new(),
-            recent_sent_frames: Bytes::new(),
+            recent_sent_frames: Vec::new(),
         }
     }
 }
 
 impl CallLog {
-    pub(crate) fn from_stored_log(call_id: CallId, log: &StoredLog) -> Self {
+    pub(crate) fn from_stored_log(call_id: CallId, log: &StoredLog, mut chunks: &[u8]) -> Self {
         let length = log.committed_length();
         let first_frame = log.frames.start();
+        let mut recent_sent_frames = log.frames.copy_sent_frames(first_frame..length.frame_count);
+        while let Some(chunk) = Chunk::parse(&mut chunks) {
+            recent_sent_frames.extend_from_slice(chunk.decode_frames());
+        }
         Self {
             call_id,
             length,
@@ -93,7 +98,7 @@ impl CallLog {
             erased_unix_ms: None,
             lost_entry_count: log.lost_entry_count,
             parts: log.parts.clone(),
-            recent_sent_frames: log.frames.copy_sent_frames(first_frame..length.frame_count),
+            recent_sent_frames,
             recent_frames: log
                 .frames
                 .copy_range(first_frame..length.frame_count.max(first_frame)),
@@ -114,7 +119,7 @@ impl CallLog {
         archive: &Archive,
     ) -> Result<Vec<SentFrame>, kiln_archive::Error> {
         let mut frames = archive.read_sent_frames(&self.parts)?;
-        frames.extend_from_slice(parse_packed(&self.recent_sent_frames).unwrap_or_default());
+        frames.extend_from_slice(&self.recent_sent_frames);
         Ok(frames)
     }
 
@@ -358,11 +363,13 @@ impl LogReader {
         );
         let mut reply_counts = ReplyCounts::default();
         let mut log: Option<StoredLog> = None;
+        let mut chunks = Vec::new();
         for (_, reply) in replies {
             let Message::Control(Body::FetchReply(reply)) = decode_message(reply)? else {
                 return Err(ProtocolError::Unexpected.into());
             };
             reply_counts.add_reply(reply.is_incomplete());
+            chunks.extend_from_slice(reply.chunks());
             if let Some(state) = reply.state {
                 let origin = Origin::parse(&state.origin)?;
                 log.get_or_insert_with(|| StoredLog::new(origin))
@@ -382,7 +389,7 @@ impl LogReader {
         {
             return Err(ReadError::Unavailable(group));
         }
-        Ok(log.map(|log| CallLog::from_stored_log(call_id, &log)))
+        Ok(log.map(|log| CallLog::from_stored_log(call_id, &log, &chunks)))
     }
 
     /// Returns the packed caller frames of the part of `range` that is in `call`.

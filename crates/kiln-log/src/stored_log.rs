@@ -10,6 +10,7 @@ use kiln_archive::AudioPart;
 use kiln_protocol::CallId;
 use kiln_protocol::frame::parse_packed;
 use kiln_protocol::frame_codec::EncodedFrames;
+use rustc_hash::FxHashSet;
 
 pub(crate) use self::eviction::EvictedItem;
 use self::eviction::RecordSpill;
@@ -50,7 +51,7 @@ pub(crate) struct StoredLog {
     /// The archived frames, from frame 0. Only committed frames are archived, so the parts of
     /// different replicas agree wherever they overlap.
     pub parts: Vec<AudioPart>,
-    /// The end of the last part.
+    /// The highest end of a part.
     archived_frame_count: u32,
     pub origin: Box<Origin>,
     /// The highest committed count that any replica has found in its journal at start.
@@ -165,9 +166,7 @@ impl StoredLog {
             .replayed_committed_count
             .max(state.replayed_committed_count());
         self.lost_entry_count = self.lost_entry_count.max(state.lost_entry_count());
-        for part in &state.parts {
-            self.add_part(part);
-        }
+        self.merge_parts(&state.parts);
         if let Some(suffix) = state
             .suffix
             .as_ref()
@@ -195,6 +194,22 @@ impl StoredLog {
             self.archived_frame_count = part.end_frame();
         }
         is_next
+    }
+
+    /// Adds each new part that leaves no gap. One that adds no caller frame may hold agent audio.
+    pub fn merge_parts(&mut self, parts: &[AudioPart]) {
+        let pairs = parts.iter().zip(&self.parts);
+        let common_count = pairs.take_while(|(new, known)| new == known).count();
+        let mut known_parts = None;
+        for part in &parts[common_count..] {
+            if self.add_part(part) || part.first_frame > self.archived_frame_count {
+                continue;
+            }
+            let own_parts = self.parts[common_count..].iter().copied();
+            if (known_parts.get_or_insert_with(|| FxHashSet::from_iter(own_parts))).insert(*part) {
+                self.parts.push(*part);
+            }
+        }
     }
 
     pub fn drop_archived_frames(&mut self) {

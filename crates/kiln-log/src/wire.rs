@@ -23,6 +23,7 @@ const RETRANSMISSION_TAG: u8 = 3;
 pub(crate) const SPILL_TAG: u8 = 4;
 pub(crate) const FRAGMENT_TAG: u8 = 5;
 pub(crate) const LAST_FRAGMENT_TAG: u8 = 6;
+pub(crate) const AGENT_AUDIO_TAG: u8 = 7;
 
 /// A peer violated the log protocol. The driver closes that connection.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +79,8 @@ impl BatchHeader {
 #[allow(clippy::large_enum_variant)]
 pub(crate) enum Message {
     Append(BatchHeader, Bytes),
+    /// Encoded chunks.
+    AgentAudio(Bytes),
     Control(Body),
 }
 
@@ -92,6 +95,7 @@ pub(crate) fn decode_message(bytes: Bytes) -> Result<Message, ProtocolError> {
                 .map_err(|_| ProtocolError::Malformed("batch header"))?;
             Ok(Message::Append(header, bytes.slice_ref(runs)))
         }
+        Some(&AGENT_AUDIO_TAG) => Ok(Message::AgentAudio(bytes.slice(1..))),
         _ => Err(ProtocolError::Malformed("tag")),
     }
 }
@@ -107,6 +111,16 @@ pub(crate) fn encode_control(body: Body) -> Bytes {
 }
 
 impl ReplicaStatus {
+    /// Whether the replica is as healthy as it can be while the third one is away.
+    pub fn is_serving(&self) -> bool {
+        !self.is_degraded || (self.is_recovery_blocked && self.has_capacity)
+    }
+
+    /// Whether the replica can be expected to archive its share of the calls.
+    pub fn is_archiving(&self) -> bool {
+        self.is_serving() || self.is_busy || self.is_uploading_backlog
+    }
+
     pub fn check_sender(&self, expected: ReplicaId) -> Result<(), ProtocolError> {
         let Self { group, slot, .. } = *self;
         if (group, slot) == (expected.group.into(), expected.slot.into()) {

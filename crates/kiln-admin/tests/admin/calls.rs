@@ -192,8 +192,9 @@ fn offer_with_a_gap_is_shown_as_played_with_a_gap() {
 fn recording_has_the_logged_audio_and_only_the_played_agent_frames() {
     let calls = [make_call(1, 0, ActionStatus::Succeeded)];
     let (_fixture, admin) = create_admin(&calls);
-    let channels =
-        kiln_audio::wav::decode_wav(&admin.export_recording(calls[0].id).unwrap()).unwrap();
+    let recording = admin.export_recording(calls[0].id).unwrap();
+    assert!(recording.missing_agent_ms.is_empty());
+    let channels = kiln_audio::wav::decode_wav(&recording.wav).unwrap();
     let caller_frames = channels[0]
         .chunks(160)
         .filter(|frame| frame.starts_with(calls[0].caller.as_bytes()));
@@ -206,6 +207,24 @@ fn recording_has_the_logged_audio_and_only_the_played_agent_frames() {
 }
 
 #[test]
+fn export_names_the_played_agent_audio_that_is_not_stored() {
+    let (fixture, admin) = create_admin(&[]);
+    let call = make_call(1, 0, ActionStatus::Succeeded);
+    let (part, mut frames) = (call.build_audio(), Vec::new());
+    (kiln_protocol::frame_codec::EncodedFrames::iter_groups(&part.blocks[0]))
+        .for_each(|group| _ = group.decode_frames(|frame| frames.push(*frame)));
+    let mut manifest = call.build_manifest();
+    let part = kiln_archive::PackPart::from_frames(call.id, 0, &frames);
+    manifest.parts = fixture.archive.put_pack(vec![part]).unwrap();
+    fixture.archive.put_manifest(&manifest).unwrap();
+    let recording = admin.export_recording(call.id).unwrap();
+    assert_eq!(
+        recording.missing_agent_ms,
+        std::slice::from_ref(&(200..900))
+    );
+}
+
+#[test]
 fn late_audio_follows_the_recording_and_is_not_in_the_records() {
     let mut call = make_call(1, 0, ActionStatus::Succeeded);
     call.late_frame = Some(kiln_protocol::frame::CallerFrame {
@@ -214,7 +233,8 @@ fn late_audio_follows_the_recording_and_is_not_in_the_records() {
     });
     let call_id = call.id;
     let (_fixture, admin) = create_admin(&[call]);
-    let channels = kiln_audio::wav::decode_wav(&admin.export_recording(call_id).unwrap()).unwrap();
+    let channels =
+        kiln_audio::wav::decode_wav(&admin.export_recording(call_id).unwrap().wav).unwrap();
     assert_eq!(channels[0][160 * FRAME_COUNT as usize..], [7; 160]);
     assert_eq!(
         admin.read_late_frames(call_id).unwrap()[0].1.audio,

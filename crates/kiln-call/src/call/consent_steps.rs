@@ -35,7 +35,7 @@ impl Route {
 
 impl Call {
     /// Returns whether templates control the dialogue. Turns then wait for their final transcripts.
-    pub(super) fn is_consent_pending(&self) -> bool {
+    pub fn is_consent_pending(&self) -> bool {
         self.consents.find_controlling().is_some()
     }
 

@@ -1,7 +1,7 @@
 //! Passes input to one call and carries out its outputs.
 
 use kiln_call::{Call, Context, Output};
-use kiln_log::{AppendError, Flush, LogLength};
+use kiln_log::{AgentAudioCopies, AppendError, Flush, LogLength};
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{Adoptable, EndCall, Opened, Pause, Released};
 use kiln_protocol::node::Stage;
@@ -77,6 +77,10 @@ impl Controller {
         };
         input(call, &mut self.context);
         let deadline = call.get_deadline().min(hosted.paths.get_deadline());
+        let copies = match !self.context.frames.is_empty() && call.is_consent_pending() {
+            true => AgentAudioCopies::Journals,
+            false => AgentAudioCopies::Uploader,
+        };
         self.calls.set_deadline(index, deadline);
         if !self.context.frames.is_empty() {
             // A downlink's fences are handled before its frames, whatever the order here.
@@ -87,7 +91,7 @@ impl Controller {
                     .push_frames(&self.context.frames, starts_segment);
             }
             self.writer
-                .attach_agent_frames(self.calls[index].handle, &self.context.frames);
+                .attach_agent_frames(self.calls[index].handle, &self.context.frames, copies);
             self.metrics.agent_frames += self.context.frames.len() as u64;
             self.context.frames.clear();
         }

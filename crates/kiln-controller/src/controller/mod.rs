@@ -100,7 +100,7 @@ impl Controller {
             calls: CallTable::default(),
             clients: Clients::new(rng.random()),
             frame_groups: FrameGroups::default(),
-            writer: Writer::new(settings.log_writer, rng.random()),
+            writer: Writer::new(settings.log_writer, member.zone, rng.random()),
             log_dialer: LogDialer::default(),
             agents,
             operator_tools: OperatorTools::default(),

@@ -89,6 +89,7 @@ impl Controller {
             ("log_retransmissions", log.retransmissions),
             ("log_replica_overflows", log.replica_overflows),
             ("log_omitted_agent_frames", log.omitted_agent_frames),
+            ("log_journaled_agent_frames", log.journaled_agent_frames),
             ("takeover_retries", log.takeover_retries),
         ];
         let counters = self

@@ -14,8 +14,8 @@ use rustc_hash::FxHashMap;
 
 use super::call_map::CallMap;
 use super::calls::Call;
-use crate::REPLICA_COUNT;
-use crate::wire::{ReadReply, SequenceRequest};
+use crate::wire::{ReadReply, SequenceRequest, StoredParts};
+use crate::{REPLICA_COUNT, get_first_uploader};
 
 const MAX_PACK_BYTES: usize = 16 << 20;
 const MAX_PACKS_IN_FLIGHT: usize = 4;
@@ -34,7 +34,8 @@ const CLOSED_CALL_DELAY: Duration = Duration::from_secs(5);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) enum ArchiveJob {
-    Pack(Vec<CallId>),
+    /// The notice for the peers, without its parts.
+    Pack(Box<StoredParts>),
     Manifest(CallId),
     /// A lookup for a recovery.
     Tombstone(CallId),
@@ -79,14 +80,14 @@ pub(super) struct Conditions {
 
 impl Conditions {
     pub fn get_rank(&self, call_id: CallId) -> Rank {
-        self.ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT]
+        self.ranks[get_first_uploader(call_id)]
     }
 }
 
 struct DueCall {
     call_id: CallId,
     rank: u32,
-    /// Empty if the manifest is due.
+    /// Empty if only agent audio or the manifest is due.
     frames: Range<u32>,
 }
 
@@ -108,6 +109,10 @@ pub(super) struct Archiver {
     waiting_since: Option<Timestamp>,
     /// A call for which this replica ranks first has evicted data.
     has_backlog: bool,
+    /// As in the latest [`Conditions`].
+    pub is_deferring: bool,
+    /// No upload has had a response since the last counted timeout.
+    has_timed_out: bool,
 }
 
 impl Archiver {
@@ -129,7 +134,7 @@ impl Archiver {
             }
             self.is_failing = is_failure;
             self.has_failed_lookup = is_failure && is_lookup;
-            self.waiting_since = None;
+            (self.waiting_since, self.has_timed_out) = (None, false);
         }
         Some(job)
     }
@@ -140,13 +145,20 @@ impl Archiver {
             return false;
         }
         self.waiting_since.get_or_insert(now);
-        (self.waiting_since)
+        let is_timeout = (self.waiting_since)
             .take_if(|time| now >= *time + PROGRESS_TIMEOUT)
-            .is_some()
+            .is_some();
+        self.has_timed_out |= is_timeout;
+        is_timeout
     }
 
     pub fn is_failing(&self) -> bool {
         self.is_failing
+    }
+
+    /// Whether uploads fail or hang.
+    pub fn is_stalled(&self) -> bool {
+        self.is_failing || self.has_timed_out
     }
 
     /// Whether uploads fail, or a backlog makes no progress.
@@ -172,6 +184,7 @@ impl Archiver {
         now: Timestamp,
     ) -> Vec<CallId> {
         let (mut due_calls, backlog_calls) = self.list_due_calls(calls, conditions, now);
+        self.is_deferring = conditions.is_deferring;
         if conditions.is_deferring {
             return Vec::new();
         }
@@ -235,7 +248,8 @@ impl Archiver {
             }
             let frames = log.archived_frame_count()..log.committed_length().frame_count;
             let duration = FRAME_DURATION * frames.len() as u32;
-            let has_due_part = !frames.is_empty() && (is_due || duration >= part_delay);
+            let has_audio = !frames.is_empty() || !call.chunks.is_empty();
+            let has_due_part = has_audio && (is_due || duration >= part_delay);
             if is_closing || has_due_part {
                 backlog_calls.extend(log.has_evicted_data().then_some(call_id));
                 due_calls.extend((!call.is_archiving).then_some(DueCall {
@@ -250,7 +264,7 @@ impl Archiver {
 
     fn submit_due_calls(&mut self, due_calls: &[DueCall], calls: &mut CallMap, now: Timestamp) {
         let mut pack_count = self.count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
-        let (mut parts, mut pack_bytes) = (Vec::new(), 0);
+        let (mut parts, mut notice, mut pack_bytes) = (Vec::new(), StoredParts::default(), 0);
         for &DueCall {
             call_id,
             ref frames,
@@ -261,15 +275,21 @@ impl Archiver {
             let resident_frames = call.log.frames.find_resident_prefix(frames.clone());
             let can_submit = self.jobs.len() < MAX_REQUESTS_IN_FLIGHT / 4;
             let is_confirmed = call.is_known_unarchived(now);
-            if frames.is_empty() && !call.log.has_evicted_records() {
+            let has_part =
+                !resident_frames.is_empty() || (frames.is_empty() && !call.chunks.is_empty());
+            if frames.is_empty() && !has_part && !call.log.has_evicted_records() {
                 if can_submit {
                     self.submit_manifest(call_id, call);
                 }
-            } else if !resident_frames.is_empty() && is_confirmed {
+            } else if has_part && is_confirmed {
                 if pack_count < MAX_PACKS_IN_FLIGHT {
                     call.is_archiving = true;
                     call.submitted_end = resident_frames.end;
-                    let blocks = call.log.frames.share_range(resident_frames.clone());
+                    let mut blocks = call.log.frames.share_range(resident_frames.clone());
+                    blocks.extend(call.chunks.iter_groups());
+                    notice.call_ids.push(call_id);
+                    (notice.chunk_counts).push(call.chunks.iter_ids().len() as u32);
+                    notice.chunk_ids.extend(call.chunks.iter_ids());
                     pack_bytes += blocks.iter().map(|block| block.len()).sum::<usize>();
                     parts.push(PackPart {
                         call_id,
@@ -282,16 +302,16 @@ impl Archiver {
                         blocks,
                     });
                 }
-            } else if !resident_frames.is_empty() && can_submit {
+            } else if has_part && can_submit {
                 self.check_tombstone(call_id, call, now);
             }
             if pack_bytes >= MAX_PACK_BYTES {
-                self.submit_pack(std::mem::take(&mut parts));
+                self.submit_pack(std::mem::take(&mut parts), std::mem::take(&mut notice));
                 (pack_bytes, pack_count) = (0, pack_count + 1);
             }
         }
         if !parts.is_empty() {
-            self.submit_pack(parts);
+            self.submit_pack(parts, notice);
         }
     }
 
@@ -319,9 +339,8 @@ impl Archiver {
         );
     }
 
-    fn submit_pack(&mut self, parts: Vec<PackPart>) {
-        let call_ids = parts.iter().map(|part| part.call_id).collect();
-        self.submit_request(Request::PutPack { parts }, ArchiveJob::Pack(call_ids));
+    fn submit_pack(&mut self, parts: Vec<PackPart>, notice: StoredParts) {
+        self.submit_request(Request::PutPack { parts }, ArchiveJob::Pack(notice.into()));
     }
 
     fn submit_request(&mut self, request: Request, job: ArchiveJob) -> u64 {

@@ -41,12 +41,12 @@ impl Replica {
         }
         self.statistics.archive_errors += u64::from(response.is_none());
         match (job, response) {
-            (ArchiveJob::Pack(call_ids), response) => {
-                self.clear_archiving_flags(&call_ids);
+            (ArchiveJob::Pack(notice), response) => {
+                self.clear_archiving_flags(&notice.call_ids);
                 if let Some(Response::PackStored(parts)) = response {
                     let frame_counts = parts.iter().map(|part| u64::from(part.frame_count));
                     self.statistics.archived_frames += frame_counts.sum::<u64>();
-                    let stored = StoredParts { call_ids, parts };
+                    let stored = StoredParts { parts, ..*notice };
                     self.add_parts(&stored, now);
                     self.send_to_peers(Body::StoredParts(stored));
                 }
@@ -161,10 +161,17 @@ impl Replica {
     }
 
     pub(super) fn add_parts(&mut self, stored: &StoredParts, now: Timestamp) {
+        // A replica that cannot add a part yet gets it from a peer, with the call.
+        self.confirm_chunks(&stored.chunk_ids);
+        let (mut chunk_counts, mut remaining_ids) =
+            (stored.chunk_counts.iter(), &stored.chunk_ids[..]);
         for (&call_id, part) in stored.call_ids.iter().zip(&stored.parts) {
+            let chunk_count = chunk_counts.next().map_or(0, |&count| count as usize);
+            let chunk_ids = remaining_ids.split_off(..chunk_count).unwrap_or_default();
             let Some(call) = self.calls.get_mut(&call_id) else {
                 continue;
             };
+            call.chunks.remove_chunks(chunk_ids);
             if call.log.add_part(part) {
                 call.log.drop_archived_frames();
                 call.archived_at = now;
@@ -178,6 +185,10 @@ impl Replica {
             } else if part.first_frame > call.log.archived_frame_count() {
                 // This replica has missed an earlier part.
                 self.request_catch_up(call_id, Priority::Idle, &[], now);
+            } else if !chunk_ids.is_empty() {
+                call.log.merge_parts(std::slice::from_ref(part));
+                call.archived_at = now;
+                self.write_checkpoint(call_id, now);
             }
         }
     }

@@ -264,6 +264,7 @@ impl Call {
         if now >= self.shared_since + timeout {
             self.shared_since = now;
             self.log.frames.compact_groups_before(self.log.frames.end());
+            self.chunks.compact(self.log.is_closed(), now);
         }
     }
 

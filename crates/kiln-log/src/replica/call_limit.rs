@@ -28,7 +28,9 @@ const MAX_GROWTH_SHARE: f64 = 0.85;
 const JOURNAL_HORIZON_S: f64 = 300.0;
 /// The growth is the largest of those over 10, 60 and 300 s, because few calls fill a segment slowly.
 const GROWTH_SAMPLE_COUNTS: [usize; 3] = [40, 240, 1200];
-/// What an open call appends. Space is allocated by segments, so a faster growth is only rounding.
+/// What an open call appends while the archive works.
+const USUAL_CALL_BYTES_PER_S: f64 = 10_000.0;
+/// The same with the agent's audio, as in an outage. Space is allocated by segments, so a faster growth is only rounding.
 pub(super) const CALL_BYTES_PER_S: f64 = 14_000.0;
 /// How much of an open call the journal holds while the archive works.
 const WORKING_SET_S: f64 = 15.0;
@@ -115,7 +117,7 @@ impl CallLimit {
     /// Returns the bytes of padding that have become due since the previous call.
     pub fn take_padding_bytes(&mut self, now: Timestamp) -> usize {
         let elapsed = (now - std::mem::replace(&mut self.padded_at, now)).min(MAX_ADDED_SYNC_DELAY);
-        (self.probe.padding_count * CALL_BYTES_PER_S * elapsed.as_secs_f64()) as usize
+        (self.probe.padding_count * USUAL_CALL_BYTES_PER_S * elapsed.as_secs_f64()) as usize
     }
 
     /// Lists each resource's name and limit, which is `u32::MAX` while it is far off.

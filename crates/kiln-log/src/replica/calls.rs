@@ -10,6 +10,7 @@ use kiln_protocol::{CallId, Message as _, Timestamp};
 use kiln_store::{JournalKind, Location, compute_crc32c};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::agent_audio::HeldChunks;
 use super::checkpoints::Checkpoints;
 use super::orphans::Activity;
 use super::reload::ReloadedFrames;
@@ -50,6 +51,7 @@ pub(super) struct Call {
     /// The end of the open turn's frames that were copied to the journal, and their segment.
     pub saved_turn: Option<(u32, u32)>,
     pub activity: Activity,
+    pub chunks: HeldChunks,
     /// The encoded summary of the first `summarized_record_count` records.
     pub summary: Bytes,
     pub summarized_record_count: usize,
@@ -71,6 +73,7 @@ impl Call {
             reloaded_frames: None,
             saved_turn: None,
             activity: Activity::new(None, now),
+            chunks: HeldChunks::default(),
             summary: Bytes::new(),
             summarized_record_count: 0,
         })
@@ -255,7 +258,7 @@ impl Replay {
             Message::Control(Body::OpenTurn(turn)) => {
                 _ = self.open_turns.insert(turn.call_id, turn)
             }
-            Message::Control(_) => return Err(ProtocolError::Unexpected),
+            Message::Control(_) | Message::AgentAudio(_) => return Err(ProtocolError::Unexpected),
         }
         Ok(())
     }

@@ -68,6 +68,8 @@ struct Job {
     /// until the call is known not to be archived.
     staged_log: Option<Box<StoredLog>>,
     open_turn: Option<OpenTurn>,
+    /// The peers' chunks of agent audio, which wait for `staged_log`.
+    staged_chunks: Vec<Bytes>,
 }
 
 #[derive(Default)]
@@ -140,6 +142,7 @@ impl Replica {
                 buffered_runs: Vec::new(),
                 staged_log: None,
                 open_turn: None,
+                staged_chunks: Vec::new(),
             }
         });
         if priority < job.priority {
@@ -249,6 +252,10 @@ impl Replica {
                 return Ok(());
             }
         }
+        if let Some(chunks) = reply.chunks {
+            self.handle_agent_audio(&chunks, now)?;
+            job.staged_chunks.push(chunks);
+        }
         job.open_turn = reply.open_turn.or(job.open_turn);
         self.restore_fetched_turn(call_id, &job.open_turn);
         job.replies[peer_index] = if reply.is_trusted {
@@ -279,6 +286,7 @@ impl Replica {
                 log.committed_count(),
                 log.promised_term,
                 log.claim,
+                log.parts.len(),
             )
         };
         let previous = summarize(&call.log);
@@ -395,6 +403,10 @@ impl Replica {
             journaled_log.merge_state(&state, Some(end_address));
             self.insert_trusted_call(call_id, journaled_log, now);
             self.restore_fetched_turn(call_id, &job.open_turn);
+            for chunks in &job.staged_chunks {
+                (self.handle_agent_audio(chunks, now))
+                    .expect("chunks were parsed when they arrived");
+            }
         }
         if was_unrecovered {
             self.record_lost_entries(call_id);

@@ -199,6 +199,8 @@ impl Replica {
             is_falling_behind: (self.disk.is_falling_behind(now)
                 && self.calls.len() > MIN_NODE_LIMIT as usize)
                 .then_some(true),
+            agent_audio_timeout_ms: Some(self.compute_agent_audio_timeout_ms()),
+            is_deferring_uploads: self.archiver.is_deferring.then_some(true),
             group: self.id.group.into(),
             slot: self.id.slot.into(),
             incarnation: self.incarnation,

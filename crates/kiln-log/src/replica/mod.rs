@@ -3,6 +3,7 @@
 //! [`Replica`] applies the protocol to its calls. The state that is not a call's belongs to its
 //! components: `disk`, `peers`, `writers`, `outbox`, `archiver`, `catch_up` and `backlog`.
 
+mod agent_audio;
 mod append;
 mod archiver;
 mod archiving;
@@ -214,6 +215,7 @@ impl Replica {
             Message::Append(header, runs) => {
                 return self.handle_append(connection, header, &runs, now);
             }
+            Message::AgentAudio(chunks) => return self.handle_agent_audio(&chunks, now),
             Message::Control(body) => body,
         };
         match body {
@@ -236,6 +238,7 @@ impl Replica {
             | Body::CleanStop(_)
             | Body::OpenTurn(_)
             | Body::AppendReply(_)
+            | Body::ArchivedChunks(_)
             | Body::FenceReply(_)
             | Body::ReadReply(_)
             | Body::SequenceReply(_)

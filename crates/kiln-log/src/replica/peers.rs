@@ -34,18 +34,12 @@ impl Peer {
         self.is_reachable(now) && !self.status.is_degraded
     }
 
-    /// Whether the peer is as healthy as it can be while the third replica is away.
     fn is_serving(&self, now: Timestamp) -> bool {
-        self.is_healthy(now)
-            || (self.is_reachable(now)
-                && self.status.is_recovery_blocked
-                && self.status.has_capacity)
+        self.is_reachable(now) && self.status.is_serving()
     }
 
-    /// Whether the peer can be expected to archive its share of the calls.
     fn is_archiving(&self, now: Timestamp) -> bool {
-        self.is_serving(now)
-            || (self.is_reachable(now) && (self.status.is_busy || self.status.is_uploading_backlog))
+        self.is_reachable(now) && self.status.is_archiving()
     }
 }
 

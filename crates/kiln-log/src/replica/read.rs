@@ -19,7 +19,8 @@ impl Replica {
     /// Returns the entries of a call that this replica knows to be committed, or `None` if it does
     /// not have them all. It blocks while it reads evicted data.
     pub fn read_call(&self, call_id: CallId) -> Option<CallLog> {
-        let mut log = Cow::Borrowed(&self.calls.get(&call_id)?.log);
+        let call = self.calls.get(&call_id)?;
+        let mut log = Cow::Borrowed(&call.log);
         let find_evicted = |log: &StoredLog| {
             let (item, extents) = log.iter_evicted(0..u32::MAX, true).next()?;
             Some((item, self.disk.addresses.build_read(extents, item.checksum)))
@@ -29,7 +30,11 @@ impl Replica {
                 .restore(item, self.disk.journals.entries.read_blocking(&read))
                 .ok()?;
         }
-        Some(CallLog::from_stored_log(call_id, &log))
+        Some(CallLog::from_stored_log(
+            call_id,
+            &log,
+            &call.chunks.encode(),
+        ))
     }
 
     /// Returns the last term and the length, synced or not, of a call that this replica votes on.
@@ -177,6 +182,8 @@ impl Replica {
             is_trusted,
             is_incomplete: Some(!is_trusted && !self.is_complete()),
             is_archived: self.archived_calls.contains(fetch.call_id),
+            chunks: (call.filter(|call| fetch.incarnation.is_none() || call.log.is_closed()))
+                .map(|call| call.chunks.encode()),
             open_turn: (call.zip(fetch.first_held_frame))
                 .and_then(|(call, end)| call.copy_open_turn(fetch.call_id, end)),
         };

@@ -117,8 +117,12 @@ impl Writers {
     }
 
     pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.iter_writer_ids().map(|(connection, _)| connection)
+    }
+
+    pub fn iter_writer_ids(&self) -> impl Iterator<Item = (ConnectionId, u64)> {
         let links = self.links.iter().filter(|(_, link)| !link.is_closed);
-        links.map(|(_, link)| link.connection)
+        links.map(|(_, link)| (link.connection, link.writer_id))
     }
 
     fn find_index(&self, connection: ConnectionId) -> Option<usize> {

@@ -83,6 +83,15 @@ pub enum Flush {
     Deferred,
 }
 
+/// Where agent audio is kept until it is archived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AgentAudioCopies {
+    /// In the memory of the writer and of a replica in another zone.
+    Uploader,
+    /// In every replica's journal, like the caller's next frame. For evidence of consent.
+    Journals,
+}
+
 /// Nothing was appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AppendError {
@@ -204,4 +213,6 @@ pub struct WriterStatistics {
     pub takeover_retries: u64,
     /// Agent frames that were not logged, for lack of disk space or bandwidth.
     pub omitted_agent_frames: u64,
+    /// Agent frames that went to every journal, as evidence or because no replica uploaded them in time.
+    pub journaled_agent_frames: u64,
 }

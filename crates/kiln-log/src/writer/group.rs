@@ -8,6 +8,7 @@ use bytes::Bytes;
 use kiln_protocol::{ConnectionId, Timestamp};
 use zerocopy::IntoBytes;
 
+use super::agent_audio::AudioRoutes;
 use super::health::Health;
 use super::{CallKey, OpenError, WriterStatistics};
 use crate::REPLICA_COUNT;
@@ -21,6 +22,7 @@ const MAX_BATCH_BYTES: usize = 180 << 10;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that has answered nothing for this long may be stopped, not only slow.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// A strained group admits as many calls as it has in this time, about a call's duration, so that
 /// its load stays level. Refusing only once it is slow would overshoot during a surge.
@@ -159,6 +161,19 @@ impl Link {
         self.status.is_recovery_blocked
     }
 
+    pub fn status(&self) -> &ReplicaStatus {
+        &self.status
+    }
+
+    /// Whether the replica answers heartbeats.
+    pub fn is_answering(&self) -> bool {
+        self.unanswered_count <= MAX_UNANSWERED_HEARTBEATS
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
     /// Whether the replica completes syncs, however late.
     fn is_reachable(&self, now: Timestamp) -> bool {
         self.compute_delay(now).min(now - self.health.replied_at) < RESPONSE_TIMEOUT
@@ -272,6 +287,7 @@ pub(super) struct Group {
     /// The sequences of recent batches whose runs are all committed, each at its remainder. Further
     /// votes on them change nothing.
     pub committed_batches: [Option<u64>; 32],
+    pub audio_routes: AudioRoutes,
     /// The union of the sets that the replicas have reported.
     incarnations: IncarnationSet,
 }

@@ -1,5 +1,6 @@
 //! The quorum writer, which a controller embeds.
 
+mod agent_audio;
 mod api;
 mod flush;
 mod group;
@@ -15,13 +16,14 @@ use std::time::Duration;
 
 pub use api::*;
 use bytes::Bytes;
-use kiln_protocol::frame::{AgentFrame, CallerFrame};
+use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::agent_audio::{CallAudio, RetainedChunks};
 use self::group::{Group, Link, Outbox};
 use self::read::PendingRead;
 use self::replication::Stall;
@@ -31,7 +33,7 @@ use self::takeover::Takeover;
 use crate::incarnation::{Origin, hash_token};
 use crate::run::TermStart;
 use crate::wire::{Body, Message, decode_message};
-use crate::{LogLength, ProtocolError, ReplicaId};
+use crate::{LogLength, ProtocolError, ReplicaId, get_first_uploader};
 
 /// The period of retransmissions, keepalives and takeover timeouts.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -74,6 +76,7 @@ struct Call {
     /// The last frames of the adopted log, until they are read or the call appends.
     adopted_frames: Bytes,
     stall: Stall,
+    audio: CallAudio,
 }
 
 #[inline]
@@ -95,6 +98,8 @@ enum QueuedEvent {
 /// [`Self::handle_timeout`], then drains [`Self::poll_transmit`] and [`Self::poll_event`].
 pub struct Writer {
     settings: WriterSettings,
+    /// The slot whose replicas share this writer's zone.
+    zone: usize,
     rng: StdRng,
     calls: Slab<Call>,
     next_generation: u32,
@@ -106,6 +111,7 @@ pub struct Writer {
     events: VecDeque<(CallKey, QueuedEvent)>,
     orphans: VecDeque<CallId>,
     sequences: Sequences,
+    retained_chunks: RetainedChunks,
     /// Calls to send at `flush_deadline`.
     urgent_calls: Vec<CallKey>,
     /// When to send each incomplete run. An entry is stale unless `linger_deadlines` agrees.
@@ -126,12 +132,13 @@ pub struct Writer {
 impl Writer {
     /// Creates a writer. `seed` determines call ids and resume tokens, so outside a simulation it
     /// must come from the operating system.
-    pub fn new(settings: WriterSettings, seed: [u8; 32]) -> Self {
+    pub fn new(settings: WriterSettings, zone: u32, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
         Self {
             outbox: Outbox::new(rng.random(), settings.max_in_flight_bytes),
             run_length: 1 + (settings.linger_ms / FRAME_DURATION.as_millis() as u64) as u32,
             settings,
+            zone: zone as usize,
             rng,
             calls: Slab::new(),
             next_generation: 0,
@@ -141,6 +148,7 @@ impl Writer {
             events: VecDeque::new(),
             orphans: VecDeque::new(),
             sequences: Sequences::default(),
+            retained_chunks: RetainedChunks::default(),
             urgent_calls: Vec::new(),
             lingering_calls: VecDeque::new(),
             linger_deadlines: Vec::new(),
@@ -233,6 +241,7 @@ impl Writer {
                 }
             }
             Body::SequenceReply(reply) => self.handle_sequence_reply(group_index, slot, reply, now),
+            Body::ArchivedChunks(chunks) => self.handle_chunk_confirmation(slot, &chunks.numbers),
             Body::Orphans(orphans) => self.orphans.extend(orphans.call_ids),
             _ => return Err(ProtocolError::Unexpected),
         }
@@ -256,6 +265,7 @@ impl Writer {
         if now >= self.tick_deadline {
             self.tick_deadline = now + TICK_INTERVAL;
             self.handle_tick(now);
+            self.handle_audio_tick(now);
         }
         self.flush_calls(now);
     }
@@ -346,7 +356,10 @@ impl Writer {
         let log_group = self.choose_group(true, now)?;
         let group_index = self.intern_group(log_group);
         self.groups[usize::from(group_index)].record_open(now);
-        let call_id = CallId::new(unix_ms, log_group, self.rng.random());
+        // The uploader and the writer hold the agent's audio, so they must not fail together.
+        let call_id = std::iter::repeat_with(|| CallId::new(unix_ms, log_group, self.rng.random()))
+            .find(|&call_id| get_first_uploader(call_id) != self.zone)
+            .expect("the iterator is infinite");
         let resume_token = Bytes::copy_from_slice(&self.rng.random::<[u8; 16]>());
         let origin = Origin {
             replicas: self.groups[usize::from(group_index)].list_initial_replicas(),
@@ -409,24 +422,6 @@ impl Writer {
         Ok(length)
     }
 
-    /// Stores agent frames that were sent with the next caller frame. They are not entries, and
-    /// are omitted while the group needs all of its disks' space or bandwidth for the entries.
-    #[inline]
-    pub fn attach_agent_frames(&mut self, handle: CallHandle, frames: &[AgentFrame]) {
-        if let Some(Call {
-            tail: Some(tail),
-            group_index,
-            ..
-        }) = self.calls.get_mut(handle.index())
-        {
-            if self.groups[usize::from(*group_index)].is_disk_exhausted(self.now) {
-                self.outbox.statistics.omitted_agent_frames += frames.len() as u64;
-            } else {
-                tail.push_agent_frames(frames);
-            }
-        }
-    }
-
     /// Declares that a new owner needs no frame before `frame`, given the entries appended so far.
     /// The replicas keep up to 2 minutes of later frames in memory and return them with a takeover.
     #[inline]
@@ -472,12 +467,17 @@ impl Writer {
         let tail = self.prepare_append(handle, Flush::Immediate, usize::MAX)?;
         tail.push_record(record);
         tail.is_closed = true;
-        Ok(tail.end_length())
+        let length = tail.end_length();
+        self.broadcast_call_audio(handle);
+        Ok(length)
     }
 
     /// Frees `handle` and drops its queued events. A call without a durable close record and
     /// without another writer becomes an orphan. Entries that are not yet durable may be dropped.
     pub fn release_call(&mut self, handle: CallHandle) {
+        if let Some(call) = self.calls.get(handle.index()) {
+            self.seal_chunk(call.key);
+        }
         let Some(call) = self.calls.try_remove(handle.index()) else {
             return;
         };
@@ -579,6 +579,7 @@ impl Writer {
             adopted_frame_count: 0,
             adopted_frames: Bytes::new(),
             stall: Stall::default(),
+            audio: CallAudio::default(),
         })
     }
 

@@ -15,8 +15,6 @@ use crate::{MAX_REFUSAL_WAIT, REPLICA_COUNT};
 const INITIAL_LATENCY: Duration = Duration::from_millis(500);
 /// An append is repeated after twice the expected duration, and at the latest after this long.
 const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(3);
-/// A replica that has left more heartbeats unanswered gets an append only if all have.
-const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Sequences {
@@ -137,16 +135,15 @@ impl Writer {
         let latency = self.sequences.latency.unwrap_or(INITIAL_LATENCY);
         let is_in_flight = (sent.sent_at[sent.slot])
             .is_some_and(|time| self.now < time + (2 * latency).min(MAX_APPEND_TIMEOUT));
-        let is_answering = |link: &Link| link.unanswered_count <= MAX_UNANSWERED_HEARTBEATS;
         if is_in_flight
             && refusals.is_empty()
-            && links[sent.slot].as_ref().is_some_and(is_answering)
+            && links[sent.slot].as_ref().is_some_and(Link::is_answering)
         {
             return;
         }
         let slots = (first_slot..first_slot + REPLICA_COUNT).map(|index| index % REPLICA_COUNT);
         let connected = slots.filter_map(|slot| Some((slot, links[slot].as_ref()?)));
-        let Some((slot, link)) = connected.min_by_key(|(_, link)| !is_answering(link)) else {
+        let Some((slot, link)) = connected.min_by_key(|(_, link)| !link.is_answering()) else {
             return;
         };
         (sent.slot, sent.sent_at[slot]) = (slot, Some(self.now));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kiln_protocol::frame::{AgentFrame, CallerFrame, SentFrame, slice_sent_frames};
+use kiln_protocol::frame::{CallerFrame, SentFrame, slice_sent_frames};
 use kiln_protocol::{CallId, Timestamp};
 
 use super::CallKey;
@@ -14,8 +14,8 @@ use crate::{FRAME_SIZE, LogLength, REPLICA_COUNT};
 
 /// The capacity that the frame buffer returns to after a stall.
 const RETAINED_CAPACITY: usize = 32;
-/// The most agent frames that are stored with one caller frame. Playout sends fewer distinct ones.
-const MAX_SENT_FRAMES: usize = 64;
+/// The most agent frames that wait for one caller frame: the newest 30 s.
+const MAX_SENT_FRAMES: usize = 1500;
 
 pub(super) struct Tail {
     pub call_id: CallId,
@@ -132,28 +132,24 @@ impl Tail {
         self.end_count += frames.len() as u32;
     }
 
-    #[inline]
-    pub fn push_agent_frames(&mut self, frames: &[AgentFrame]) {
-        let caller_index = self.end_length().frame_count;
-        for &AgentFrame {
-            epoch,
-            index,
-            audio,
-            ..
-        } in frames
-        {
-            if let Some(oldest) = self.sent_frames.len().checked_sub(MAX_SENT_FRAMES)
-                && self.sent_frames[oldest].caller_index == caller_index
-            {
-                self.sent_frames.remove(oldest);
-            }
-            self.sent_frames.push(SentFrame {
-                caller_index,
-                epoch,
-                index,
-                audio,
-            });
-        }
+    /// Attaches `frames` to the next caller frame.
+    pub fn push_sent_frames(&mut self, frames: impl Iterator<Item = SentFrame>) {
+        let (caller_index, start) = (self.end_length().frame_count, self.count_attached());
+        (self.sent_frames).extend(frames.map(|frame| SentFrame {
+            caller_index,
+            ..frame
+        }));
+        let excess_count = (self.sent_frames.len() - start).saturating_sub(MAX_SENT_FRAMES);
+        self.sent_frames.drain(start..start + excess_count);
+    }
+
+    /// Removes the agent frames that wait for the next caller frame.
+    pub fn drain_unattached(&mut self) -> impl Iterator<Item = SentFrame> {
+        self.sent_frames.drain(self.count_attached()..)
+    }
+
+    fn count_attached(&self) -> usize {
+        slice_sent_frames(&self.sent_frames, 0..self.end_length().frame_count).len()
     }
 
     #[inline]

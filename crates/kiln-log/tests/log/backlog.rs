@@ -225,7 +225,7 @@ fn call_that_exceeds_the_message_limit_is_recovered_during_an_outage() {
     while cluster.get_replica(0).statistics().journal_bytes < 70 << 20 {
         let agent_frames = [zerocopy::FromZeros::new_zeroed(); 60];
         let writer = cluster.writers.get_mut(&owner.0).unwrap();
-        writer.attach_agent_frames(owner.1, &agent_frames);
+        writer.attach_agent_frames(owner.1, &agent_frames, kiln_log::AgentAudioCopies::Journals);
         cluster.append_entry(owner, EntryKind::Frame).unwrap();
         cluster.run_for(8);
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kiln_archive::{MemoryArchive, Request, Response};
 use kiln_log::{
-    AppendError, CallHandle, CallLog, Claim, CrashRecordUpdate, Flush, Replay, Replica, ReplicaId,
-    ReplicaSettings, TakeoverError, Writer, WriterEvent, WriterSettings,
+    AgentAudioCopies, AppendError, CallHandle, CallLog, Claim, CrashRecordUpdate, Flush, Replay,
+    Replica, ReplicaId, ReplicaSettings, TakeoverError, Writer, WriterEvent, WriterSettings,
 };
 use kiln_protocol::frame::{AgentFrame, CallerFrame, parse_packed};
 use kiln_protocol::{CallId, Timestamp};
@@ -59,13 +59,19 @@ enum ArchiveOperation {
     Respond(Option<Response>),
 }
 
-/// Returns the agent frame that is stored with about one in eight caller frames.
-fn build_agent_frame(frame: &CallerFrame) -> Option<AgentFrame> {
-    let agent_frame = AgentFrame {
+/// Returns the agent frame that precedes about one in four caller frames.
+fn build_agent_frame(frame: &CallerFrame) -> Option<(AgentFrame, AgentAudioCopies)> {
+    let mut agent_frame = AgentFrame {
+        index: frame.sequence,
         audio: frame.audio.map(|code| !code),
         ..zerocopy::FromZeros::new_zeroed()
     };
-    frame.sequence.is_multiple_of(8).then_some(agent_frame)
+    agent_frame.epoch.term = frame.client_clock_us as u32;
+    match frame.sequence % 8 {
+        0 => Some((agent_frame, AgentAudioCopies::Journals)),
+        4 => Some((agent_frame, AgentAudioCopies::Uploader)),
+        _ => None,
+    }
 }
 
 pub fn create_disk() -> MemoryDisk {
@@ -148,7 +154,7 @@ impl Cluster {
             };
             self.writers
                 .entry(node)
-                .or_insert_with(|| Writer::new(settings, self.rng.random()));
+                .or_insert_with(|| Writer::new(settings, node as u32 % 3, self.rng.random()));
         } else if self.replicas[node].is_none() {
             let mut replay = Replay::default();
             let journals =
@@ -311,8 +317,10 @@ impl Cluster {
             return Err(writer.append_frames(owner.1, &[]).unwrap_err());
         };
         let entry = history.build_next_entry(term, kind != EntryKind::Frame);
-        if kind == EntryKind::Frame {
-            writer.attach_agent_frames(owner.1, build_agent_frame(&entry.to_frame()).as_slice());
+        if kind == EntryKind::Frame
+            && let Some((frame, copies)) = build_agent_frame(&entry.to_frame())
+        {
+            writer.attach_agent_frames(owner.1, &[frame], copies);
         }
         let length = match kind {
             EntryKind::Frame => writer.append_frames(owner.1, &[entry.to_frame()]),
@@ -375,21 +383,35 @@ impl Cluster {
     pub fn check_call_log(&self, log: &CallLog) {
         let frames = log.read_frames(&self.archive.archive, 0..u32::MAX).unwrap();
         self.histories[&log.call_id].check_content(&log.records, &frames);
+        self.list_lost_agent_frames(log);
+    }
+
+    pub fn read_archived_call(&self, call_id: CallId) -> CallLog {
+        let manifest = self.archive.archive.read_manifest(call_id).unwrap();
+        manifest.unwrap().into()
+    }
+
+    /// Returns the entry index of each caller frame whose agent frame is missing. None that went to
+    /// the journals may be.
+    pub fn list_lost_agent_frames(&self, log: &CallLog) -> Vec<u32> {
         let sent_frames = log.read_sent_frames(&self.archive.archive).unwrap();
-        let logged_frames = sent_frames
-            .iter()
-            .filter(|frame| frame.caller_index < log.length.frame_count);
-        let logged: BTreeMap<_, _> = logged_frames
-            .map(|frame| (frame.caller_index, frame.audio))
+        let logged: BTreeMap<_, _> = (sent_frames.iter())
+            .map(|frame| ((frame.epoch, frame.index), frame.audio))
             .collect();
-        let frames = (0..).zip(parse_packed::<CallerFrame>(&frames).unwrap());
-        let expected =
-            frames.filter_map(|(index, frame)| Some((index, build_agent_frame(frame)?.audio)));
-        assert!(
-            logged.into_iter().eq(expected),
-            "call {} lost agent audio",
-            log.call_id
-        );
+        let frames = log.read_frames(&self.archive.archive, 0..u32::MAX).unwrap();
+        let frames = parse_packed::<CallerFrame>(&frames).unwrap();
+        let mut lost_indexes = Vec::new();
+        for (frame, copies) in frames.iter().filter_map(build_agent_frame) {
+            match logged.get(&(frame.epoch, frame.index)) {
+                None if copies == AgentAudioCopies::Uploader => lost_indexes.push(frame.index),
+                audio => assert!(
+                    audio == Some(&frame.audio),
+                    "call {} lost agent audio",
+                    log.call_id
+                ),
+            }
+        }
+        lost_indexes
     }
 
     pub fn count_pending_entries(&self, owner: Owner) -> u32 {

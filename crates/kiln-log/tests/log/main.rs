@@ -1,5 +1,6 @@
 //! Tests of the call log: writers and replicas in virtual time, and the driver on real sockets.
 
+mod agent_audio;
 mod appends;
 mod archiving;
 mod backlog;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kiln_liveness::LoopSample;
+use kiln_log::AgentAudioCopies::{self, Journals, Uploader};
 use kiln_protocol::frame::AgentFrame;
 use zerocopy::FromZeros;
 
@@ -18,7 +19,7 @@ fn record_load_samples(cluster: &mut Cluster, event_loop: LoopSample, sync_delay
 fn stream_with_agent_audio(cluster: &mut Cluster, owner: Owner, duration_s: u32) {
     for index in 0..duration_s * 50 {
         let writer = cluster.writers.get_mut(&owner.0).unwrap();
-        writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed()]);
+        writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed()], Uploader);
         cluster.append_entry(owner, EntryKind::Frame).unwrap();
         cluster.run_for(20);
         if index % 12 == 0 {
@@ -56,7 +57,12 @@ fn last_disk_space_of_an_archive_outage_is_kept_for_the_entries() {
 }
 
 /// Lets each disk write `bytes_per_s`, and returns the most entries that were pending.
-fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64) -> u32 {
+fn stream_on_limited_disks(
+    cluster: &mut Cluster,
+    owner: Owner,
+    bytes_per_s: u64,
+    copies: AgentAudioCopies,
+) -> u32 {
     // Fewer calls never reach a replica's call limit.
     (cluster.owners.len()..=64).for_each(|_| _ = cluster.open_call(WRITERS[1]));
     cluster.run_for(200);
@@ -68,7 +74,7 @@ fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64
             record_load_samples(cluster, LoopSample::default(), sync_delay);
         }
         let writer = cluster.writers.get_mut(&owner.0).unwrap();
-        writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed()]);
+        writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed()], copies);
         cluster.append_entry(owner, EntryKind::Frame).unwrap();
         let is_due = completions.map(|time| time <= cluster.now);
         let due_slots = (0..3).filter(|&slot| is_due[slot]);
@@ -99,13 +105,14 @@ fn saturated_disks_keep_their_bandwidth_for_the_entries() {
     for (bytes_per_s, is_saturated) in [(17_000, true), (40_000, false)] {
         let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
         let (owner, _) = cluster.start_call(0);
-        let max_pending_count = stream_on_limited_disks(&mut cluster, owner, bytes_per_s);
+        let max_pending_count = stream_on_limited_disks(&mut cluster, owner, bytes_per_s, Journals);
         assert!(
             max_pending_count < 50,
             "{max_pending_count} frames were pending"
         );
         let statistics = cluster.writers[&owner.0].statistics();
-        assert_eq!(statistics.omitted_agent_frames > 0, is_saturated);
+        assert_eq!(statistics.journaled_agent_frames < 120 * 50, is_saturated);
+        assert_eq!(statistics.omitted_agent_frames, 0);
     }
 }
 
@@ -113,8 +120,8 @@ fn saturated_disks_keep_their_bandwidth_for_the_entries() {
 fn end_of_the_omission_does_not_slow_calls_on_disks_that_are_still_saturated() {
     let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
     let (owner, _) = cluster.start_call(0);
-    stream_on_limited_disks(&mut cluster, owner, 17_000);
-    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, 17_000);
+    stream_on_limited_disks(&mut cluster, owner, 17_000, Journals);
+    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, 17_000, Journals);
     assert!(
         max_pending_count < 35,
         "{max_pending_count} frames were pending"
@@ -262,7 +269,7 @@ fn backlog_is_uploaded_more_slowly_while_it_delays_syncs() {
         while cluster.get_replica(0).statistics().journal_bytes < 70 << 20 {
             for owner in owners {
                 let writer = cluster.writers.get_mut(&owner.0).unwrap();
-                writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed(); 4]);
+                writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed(); 4], Journals);
                 cluster.append_entry(owner, EntryKind::Frame).unwrap();
             }
             cluster.run_for(80);
@@ -309,10 +316,10 @@ fn known_issue_admitted_calls_continue_once_the_journals_are_full() {
     );
 }
 
-fn assert_timely_acknowledgements(bytes_per_s: u64) {
+fn assert_timely_acknowledgements(bytes_per_s: u64, copies: AgentAudioCopies) {
     let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
     let (owner, _) = cluster.start_call(0);
-    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, bytes_per_s);
+    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, bytes_per_s, copies);
     assert!(
         max_pending_count < 25,
         "acknowledgements are late: {max_pending_count} frames at bytes_per_s {bytes_per_s}"
@@ -321,11 +328,12 @@ fn assert_timely_acknowledgements(bytes_per_s: u64) {
 
 #[test]
 fn admitted_calls_are_not_slowed_by_saturated_disks() {
-    assert_timely_acknowledgements(17_000);
+    assert_timely_acknowledgements(17_000, Journals);
+    assert_timely_acknowledgements(13_000, Uploader);
 }
 
 #[test]
 #[should_panic(expected = "acknowledgements are late")]
 fn known_issue_admitted_calls_are_not_slowed_by_disks_that_barely_hold_their_entries() {
-    assert_timely_acknowledgements(13_000);
+    assert_timely_acknowledgements(13_000, Journals);
 }

@@ -154,7 +154,7 @@ fn call_reads_the_same_live_and_archived() {
     let cluster = create_cluster_access();
     let mut client = WriterNode {
         node: Node::start(NodeOptions::for_client("writer", 0, cluster.clone())).unwrap(),
-        writer: Writer::new(WriterSettings::default(), [1; 32]),
+        writer: Writer::new(WriterSettings::default(), 0, [1; 32]),
     };
     let mut replicas = Vec::new();
     for (slot, member) in cluster.seeds.iter().enumerate() {

@@ -195,7 +195,18 @@ fn export_call(admin: &Admin, call_id: CallId, path: &Path, operator: &str) -> R
         .to_ascii_lowercase()
         .to_str()
     {
-        Some("wav") => admin.export_recording(call_id)?,
+        Some("wav") => {
+            let recording = admin.export_recording(call_id)?;
+            if !recording.missing_agent_ms.is_empty() {
+                let ranges = (recording.missing_agent_ms.iter())
+                    .map(|range| format!("{}-{}", range.start, range.end));
+                eprintln!(
+                    "warning: the agent's audio is not stored for {} ms, so the right channel is silent there; the transcript has its words",
+                    Vec::from_iter(ranges).join(", ")
+                );
+            }
+            recording.wav
+        }
         Some("json") => format_json(&call)?.into_bytes(),
         Some("jsonl") => {
             let frames =
