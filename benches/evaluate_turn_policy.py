@@ -63,8 +63,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="a checkout of livekit/eot-bench")
     parser.add_argument("settings", nargs="*", default=[""], help="such as 'preset=\"fast\"'")
+    parser.add_argument("--score", type=float, help="replaces every recorded score")
     arguments = parser.parse_args()
     pauses = read_pauses(arguments.data_directory)
+    if arguments.score is not None:
+        pauses["p_eot"] = arguments.score
     print("part,turns,p50_wait_ms,p90_wait_ms,mean_wait_ms,interrupted_percent,settings")
     for settings in arguments.settings:
         pauses["wait_ms"] = decide_waits(pauses, settings)

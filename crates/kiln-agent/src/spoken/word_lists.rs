@@ -39,7 +39,10 @@ pub fn build_english_word_lists() -> WordLists {
             "of to in on at for with from by about under through after before since without \
              behind near across against along beside beneath beyond within",
         ),
-        polar_answers: split_list("yes yeah yep no nope correct sure okay"),
+        polar_answers: split_list(
+            "yes yeah yep no nope correct incorrect right wrong sure okay ok exactly absolutely \
+             agree accept approve confirm",
+        ),
         backchannels: split_list("mm-hmm mm-hm mhm mmhmm uh-huh mm hmm"),
         digit_counts: digit_words
             .into_iter()

@@ -169,7 +169,7 @@ fn observed_time_between_two_legs_counts_toward_a_long_wait() {
 fn new_leg_ends_a_doubtful_wait_that_is_nearly_over() {
     let mut session = Session::start_with_open_claim();
     session.say_words("the floor is ruined", 0.02, WordKind::Speech);
-    session.send_silence(2_200);
+    session.send_silence(2_100);
     session.host.replace_gateway();
     assert!((220..280).contains(&session.wait_for_agent()));
     session.wait_for_words("line broke up");

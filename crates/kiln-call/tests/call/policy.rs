@@ -90,7 +90,7 @@ fn number_with_a_gap_is_complete_only_if_the_gap_is_short_and_the_score_agrees()
 }
 
 #[test]
-fn slow_dictation_does_not_lengthen_later_waits_and_old_pauses_decay() {
+fn slow_dictation_lengthens_later_waits_and_old_pauses_decay() {
     let mut pause = Pause {
         score: Some(0.6),
         ..build_pause("the floor is ruined")
@@ -104,17 +104,52 @@ fn slow_dictation_does_not_lengthen_later_waits_and_old_pauses_decay() {
         }
         decide_wait_ms(&pause, 10)
     };
-    let initial_ms = add_pauses(0, 0, false);
-    assert_eq!(add_pauses(9, 2_000, true), initial_ms);
-    assert!(add_pauses(9, 2_000, false) > initial_ms);
-    assert!(add_pauses(30, 400, false) <= initial_ms);
+    assert!(add_pauses(0, 0, false) < 640);
+    assert!(add_pauses(3, 1_500, true) > 1_000);
+    assert!(add_pauses(30, 400, false) < 640);
+}
+
+#[test]
+fn wait_falls_as_the_score_rises_and_is_long_only_at_the_lowest_scores() {
+    let waits_ms: Vec<u32> = (0..=1_000u16)
+        .map(|index| Pause {
+            score: Some(f32::from(index) / 1_000.0),
+            ..build_pause("the floor is ruined")
+        })
+        .map(|pause| decide_wait_ms(&pause, 10))
+        .collect();
+    assert!(waits_ms.is_sorted_by(|earlier, later| earlier >= later));
+    assert!(waits_ms[2] > 4_000 && waits_ms[20] < 2_300 && waits_ms[500] < 640);
+}
+
+#[test]
+fn complete_answer_to_a_closed_question_ends_the_turn() {
+    // 0.2 is the score that the shipped recognizer gives to a trailing comma.
+    for (transcript, score, expected_ms) in [
+        ("yes i approve", 0.2, 300..640),
+        ("no it isn't", 0.2, 300..640),
+        ("that is correct", 0.2, 300..640),
+        ("yes", 0.0, 1_000..2_300),
+        ("yes i", 0.2, 2_000..4_900),
+        ("yes but people", 0.2, 2_000..4_900),
+        ("no the water came from upstairs", 0.2, 1_500..2_300),
+        ("yes and", 0.99, 4_100..4_900),
+        ("yes it is the", 0.99, 4_100..4_900),
+        ("no four eight", 0.99, 4_100..4_900),
+    ] {
+        let mut pause = build_pause(transcript);
+        pause.score = Some(score);
+        pause.expectation.set_kind(AnswerKind::YesNo);
+        let wait_ms = decide_wait_ms(&pause, 10);
+        assert!(expected_ms.contains(&wait_ms), "{transcript}: {wait_ms}");
+    }
 }
 
 #[test]
 fn frequent_pauses_lengthen_a_doubtful_wait() {
     let [frequent_ms, rare_ms] = [3, 30].map(|words_per_pause| {
         let mut pause = Pause {
-            score: Some(0.5),
+            score: Some(0.4),
             ..build_pause("the floor is ruined")
         };
         for _ in 0..8 {
@@ -131,9 +166,9 @@ fn frequent_pauses_lengthen_a_doubtful_wait() {
 
 #[test]
 fn gap_caps_a_doubtful_wait_only_if_it_may_hide_the_last_words() {
-    for (may_have_lost_ending, expected_ms) in [(true, 2_300..2_401), (false, 4_000..4_101)] {
+    for (may_have_lost_ending, expected_ms) in [(true, 2_200..2_401), (false, 4_000..4_101)] {
         let pause = Pause {
-            score: Some(0.01),
+            score: Some(0.005),
             has_gap: true,
             may_have_lost_ending,
             ..build_pause("the <unk> is badly")
@@ -145,7 +180,7 @@ fn gap_caps_a_doubtful_wait_only_if_it_may_hide_the_last_words() {
 #[test]
 fn noisy_line_shortens_borderline_waits_but_not_protected_ones() {
     for (transcript, score, expected_ms) in [
-        ("the floor is ruined", 0.38, 620),
+        ("the floor is ruined", 0.3, 620),
         ("it ruined the", 0.97, 4_800),
     ] {
         let clean = Pause {
