@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -11,11 +11,13 @@ use kiln_gateway::{Listeners, Settings, TlsSettings};
 use kiln_net::{ClusterAccess, Node, NodeHandle, NodeOptions};
 use kiln_protocol::node::{ClusterId, Member, Role};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::controller::{ControllerState, run_controller};
 
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub const APOLOGY_SAMPLE: u8 = 0x33;
+const CLUSTERS_PER_CORE: usize = 6;
 
 pub trait ByteStream: Read + Write {}
 impl<T: Read + Write> ByteStream for T {}
@@ -31,6 +33,11 @@ pub fn wait_until(mut is_satisfied: impl FnMut() -> bool) {
         std::thread::sleep(Duration::from_millis(5));
     }
 }
+
+/// The clusters that may run at once. They run in real time, and one takes up to 3% of a core.
+static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(CLUSTERS_PER_CORE * std::thread::available_parallelism().unwrap().get())
+});
 
 pub struct Gateway {
     pub name: String,
@@ -50,10 +57,15 @@ pub struct Cluster {
     /// Refuses a draining gateway of another test, whose controller had the same port.
     id: ClusterId,
     pub nodes: Vec<NodeHandle>,
+    _permit: SemaphorePermit<'static>,
 }
 
 impl Cluster {
     pub fn start() -> Self {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .build()
+            .unwrap();
+        let permit = runtime.block_on(CLUSTER_PERMITS.acquire()).unwrap();
         let mut settings = Settings::default();
         // Loading the ring's filter takes a kernel-wide lock, which a hundred gateways on busy CPUs
         // would wait for. `packet_paths` tests these two.
@@ -68,6 +80,7 @@ impl Cluster {
                 archive_id: None,
             },
             nodes: Vec::new(),
+            _permit: permit,
         };
         let (node, state) = (cluster.start_node(Role::Controller), cluster.state.clone());
         std::thread::spawn(|| run_controller(node, state));
@@ -138,8 +151,11 @@ impl Cluster {
 }
 
 impl Drop for Cluster {
+    /// The controller ends the gateways' calls. They would otherwise use CPU for a drain's 20 s.
     fn drop(&mut self) {
-        self.nodes.iter().for_each(NodeHandle::request_drain);
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        state.has_test_ended = true;
+        self.nodes[1..].iter().for_each(NodeHandle::request_drain);
     }
 }
 

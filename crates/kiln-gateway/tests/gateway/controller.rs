@@ -19,6 +19,10 @@ const OTHER_CALL_ID: CallId = CallId::from_u128(43);
 const TOKEN: Bytes = Bytes::from_static(b"secret");
 /// Longer than the 500 ms for which a gateway reports `is_slow` after one pause.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
+/// More than any test opens on one gateway.
+const MAX_STREAM_COUNT: u32 = 64;
+/// A call that has no stream at one attempt has requested another by a later one.
+const END_ATTEMPT_COUNT: u32 = 10;
 
 struct Link {
     connection: ConnectionId,
@@ -48,6 +52,7 @@ impl Gateways for Links {
 
 #[derive(Default)]
 pub struct ControllerState {
+    pub has_test_ended: bool,
     pub is_full: bool,
     /// An open is answered only after this is cleared.
     pub is_open_delayed: bool,
@@ -437,11 +442,35 @@ impl ControllerState {
     }
 }
 
+/// Supersedes every stream, so that the draining gateways exit.
+fn end_all_calls(mut node: Node, links: &Links) {
+    let kind = Some(Reply::Refused(Refused {
+        reason: RefusalReason::Superseded.into(),
+    }));
+    let downlink = Downlink {
+        controls: Vec::from_iter((0..MAX_STREAM_COUNT).map(|stream| ControllerControl {
+            stream,
+            kind: kind.clone(),
+        })),
+        ..Default::default()
+    };
+    for _ in 0..END_ATTEMPT_COUNT {
+        (links.0.iter()).for_each(|link| node.send(link.connection, &downlink));
+        node.poll(read_clock()).unwrap();
+        while node.next_event().is_some() {}
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
 pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
     while !node.is_draining() {
         node.poll(read_clock() + Duration::from_millis(5)).unwrap();
         let Ok(mut state) = state.lock() else { return };
         let state = &mut *state;
+        if state.has_test_ended {
+            let links = std::mem::take(&mut state.links);
+            return end_all_calls(node, &links);
+        }
         while let Some(event) = node.next_event() {
             let find_link = |connection| {
                 (state.links.0.iter())

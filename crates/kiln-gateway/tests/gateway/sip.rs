@@ -546,35 +546,50 @@ fn adopted_call_on_hold_logs_no_frame_until_the_carrier_has_moved() {
     wait_until(|| has_hold_frame(1));
 }
 
+/// Returns the logged audio of a call whose packets overtake the answer to its adoption, and an upper
+/// bound on the time by which they do.
+fn overtake_answer(logged_direction: &str, direction: &str) -> (Vec<(u16, u8)>, Duration) {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+    carrier.send_invite(logged_direction);
+    wait_for_saved_field(&cluster, r#""remote_sequence":2"#);
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    let reinvite = carrier.receive_message();
+    let sent_at = std::time::Instant::now();
+    // More than the reorder buffer holds, so that it delivers them at once.
+    for sequence in 1..20 {
+        carrier.send_audio(
+            parse_media_address(&reinvite),
+            sequence,
+            if sequence == 1 { 2 } else { 0xFF },
+        );
+    }
+    carrier.send_response(&reinvite, "200 OK", &carrier.build_sdp(direction));
+    assert!(carrier.receive_message().starts_with("ACK"));
+    wait_until(|| carrier.send_invite("sendrecv").starts_with("SIP/2.0 200"));
+    let answer_delay = sent_at.elapsed();
+    carrier.send_audio(parse_media_address(&reinvite), 20, 3);
+    cluster.wait_for_controller(|state| state.list_audio().ends_with(&[(1, 3)]));
+    (cluster.lock_controller().list_audio(), answer_delay)
+}
+
 #[test]
 fn packet_that_overtakes_the_answer_to_an_adoption_has_its_direction() {
     for (logged_direction, direction, expected_audio) in [
         ("sendonly", "sendrecv", &[(0, 1), (1, 2), (1, 3)][..]),
         ("sendrecv", "sendonly", &[(0, 1), (1, 3)]),
     ] {
-        let mut cluster = Cluster::start();
-        let gateways = [(); 2].map(|()| cluster.start_gateway());
-        let (mut carrier, _) = start_call(&cluster, &gateways[0]);
-        carrier.send_invite(logged_direction);
-        wait_for_saved_field(&cluster, r#""remote_sequence":2"#);
-        cluster
-            .lock_controller()
-            .request_adoption(&gateways[1].name);
-        let reinvite = carrier.receive_message();
-        // More than the reorder buffer holds, so that it delivers them at once.
-        for sequence in 1..20 {
-            carrier.send_audio(
-                parse_media_address(&reinvite),
-                sequence,
-                if sequence == 1 { 2 } else { 0xFF },
-            );
-        }
-        carrier.send_response(&reinvite, "200 OK", &carrier.build_sdp(direction));
-        assert!(carrier.receive_message().starts_with("ACK"));
-        wait_until(|| carrier.send_invite("sendrecv").starts_with("SIP/2.0 200"));
-        carrier.send_audio(parse_media_address(&reinvite), 20, 3);
-        cluster.wait_for_controller(|state| state.list_audio().ends_with(&[(1, 3)]));
-        assert_eq!(cluster.lock_controller().list_audio(), expected_audio);
+        wait_until(|| {
+            let (audio, answer_delay) = overtake_answer(logged_direction, direction);
+            // Packets wait 100 ms for the answer, so a call with a longer pause is repeated.
+            if answer_delay < Duration::from_millis(100) {
+                assert_eq!(audio, expected_audio);
+            }
+            audio == expected_audio
+        });
     }
 }
 
@@ -681,14 +696,24 @@ fn former_owner_takes_the_call_back_after_a_rejected_or_unanswered_handover() {
         let gateways = [(); 2].map(|()| cluster.start_gateway());
         let (mut carrier, answer) = start_call(&cluster, &gateways[1]);
         gateways[1].node.request_drain();
-        let handover = match status {
-            Some(status) => carrier.answer_request("INVITE", status, ""),
-            None => carrier.receive_message(),
+        let mut handovers = Vec::new();
+        // If the former owner is slow, the controller invites the other gateway again first.
+        let reinvite = loop {
+            let request = carrier.receive_request("INVITE");
+            if carrier.gateway_address == gateways[1].sip_address {
+                break request;
+            }
+            cluster.lock_controller().adopter_name = Some("none".to_owned());
+            status.inspect(|status| carrier.send_response(&request, status, ""));
+            handovers.push(request);
         };
-        // A carrier rejects the handover's re-INVITE if it arrives after this one.
-        let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
-        assert!(parse_sequence(&reinvite) > parse_sequence(&handover));
-        assert_ne!(find_line(&reinvite, "o="), find_line(&handover, "o="));
+        carrier.send_response(&reinvite, "200 OK", &carrier.build_sdp("sendrecv"));
+        assert!(!handovers.is_empty());
+        // A carrier rejects a handover's re-INVITE if it arrives after this one.
+        for handover in &handovers {
+            assert!(parse_sequence(&reinvite) > parse_sequence(handover));
+            assert_ne!(find_line(&reinvite, "o="), find_line(handover, "o="));
+        }
         assert_eq!(parse_media_address(&reinvite), parse_media_address(&answer));
         carrier.send_audio(parse_media_address(&answer), 1, 2);
         cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);

@@ -143,11 +143,17 @@ impl Carrier {
 
     /// Receives a request of `method`, answers it with `status` and `body`, and returns it.
     pub fn answer_request(&mut self, method: &str, status: &str, body: &str) -> String {
+        let request = self.receive_request(method);
+        self.send_response(&request, status, body);
+        request
+    }
+
+    /// Returns the next message other than an ACK, which must be a request of `method`.
+    pub fn receive_request(&mut self, method: &str) -> String {
         let request = std::iter::repeat_with(|| self.receive_message())
             .find(|message| !message.starts_with("ACK"))
             .unwrap();
         assert!(request.starts_with(method), "{request}");
-        self.send_response(&request, status, body);
         request
     }
 

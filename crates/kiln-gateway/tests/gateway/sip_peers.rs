@@ -332,14 +332,17 @@ fn invites_without_an_ack_are_refused_and_other_peers_are_still_answered() {
         }
         response
     };
-    // Above the limit of 32 overdue ACKs, and below the 64 calls that a gateway admits on busy CPUs.
-    for _ in 0..40 {
+    // Exactly the limit of overdue ACKs, because one more call may be refused for it on busy CPUs.
+    for _ in 0..32 {
         crate::cluster::wait_until(|| send_invite(&offer).starts_with("SIP/2.0 200"));
     }
     // An invalid offer opens no call, so polling with it cannot fill the gateway.
     crate::cluster::wait_until(|| send_invite("not SDP").contains("lack an ACK"));
-    let response = send_invite(&offer);
-    assert!(response.contains("lack an ACK"), "{response}");
+    crate::cluster::wait_until(|| {
+        let response = send_invite(&offer);
+        assert_status(&response, "503");
+        response.contains("lack an ACK")
+    });
     let mut carrier = Carrier::new(gateway.sip_address);
     carrier.sequence = 100_000;
     assert_status(&carrier.send_invite("sendrecv"), "200");
