@@ -124,7 +124,7 @@ impl Driver {
         while let Some(invitation) = self.gateway.poll_invitation() {
             self.signalling.adopt_call(invitation);
         }
-        self.update_refusal();
+        self.update_refusal(now);
         if now >= self.next_status_at {
             self.next_status_at = now + STATUS_INTERVAL;
             self.publish_status(now, usage);
@@ -142,7 +142,8 @@ impl Driver {
         })
     }
 
-    fn update_refusal(&mut self) {
+    fn update_refusal(&mut self, now: Timestamp) {
+        (self.signalling.link).set_rtp_port_free(self.input.ports.has_free_port(now));
         let previous_refusal = std::mem::replace(&mut self.refusal, self.gateway.find_refusal());
         let refused_callers = self.signalling.link.set_refusing(self.refusal.is_some());
         if let Some(outcome) = previous_refusal {
@@ -154,7 +155,8 @@ impl Driver {
 
     fn publish_status(&mut self, now: Timestamp, usage: ThreadUsage) {
         let link = &self.signalling.link;
-        link.set_capacity(self.gateway.has_capacity());
+        link.set_healthy(self.gateway.is_healthy());
+        (self.input.ports).retry_exhausted_range(now, self.node.registry());
         if let Some(is_allowed) = self.gateway.ingest().client.allows_masked_tokens() {
             link.set_token_masking(is_allowed);
         }
@@ -219,6 +221,7 @@ impl Driver {
                     .assign_port(now, self.node.registry(), index, remote)
                 {
                     Ok(port) => {
+                        self.update_refusal(now);
                         _ = reply.send(Some(port.number));
                         (self.gateway).configure_rtp(now, read_unix_ms(), index, port, *parameters);
                     }

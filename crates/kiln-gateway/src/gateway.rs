@@ -315,9 +315,9 @@ impl Gateway {
         self.isolation.is_unavailable() || self.is_evacuating
     }
 
-    /// Returns whether a new call would probably be admitted.
-    pub fn has_capacity(&self) -> bool {
-        self.context.driver.client.has_capacity() && self.has_room()
+    /// Returns whether the gateway reaches a controller that has a log quorum, without delay.
+    pub fn is_healthy(&self) -> bool {
+        self.context.driver.client.get_best_link_state() < LinkState::Suspect && !self.is_slow()
     }
 
     /// Builds the status that the node publishes.

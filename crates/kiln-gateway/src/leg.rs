@@ -178,7 +178,8 @@ pub(crate) struct MediaLink {
     commands: mpsc::Sender<(LegId, Command)>,
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
-    has_capacity: Arc<AtomicBool>,
+    is_healthy: Arc<AtomicBool>,
+    has_rtp_port: Arc<AtomicBool>,
     masks_tokens: Arc<AtomicBool>,
     /// `None` if new calls go to the event loop. Otherwise the numbers of the callers refused without it.
     refused_callers: Arc<parking_lot::Mutex<Option<Vec<String>>>>,
@@ -194,7 +195,8 @@ impl MediaLink {
                 commands,
                 node,
                 next_leg_id: Arc::default(),
-                has_capacity: Arc::default(),
+                is_healthy: Arc::default(),
+                has_rtp_port: Arc::new(true.into()),
                 masks_tokens: Arc::default(),
                 refused_callers: Arc::default(),
                 is_cut_off: watch::Sender::new(false),
@@ -226,9 +228,11 @@ impl MediaLink {
         self.node.is_draining()
     }
 
-    /// Returns whether a new call would probably be admitted.
-    pub fn has_capacity(&self) -> bool {
-        self.has_capacity.load(Ordering::Relaxed) && !self.is_draining()
+    /// Returns whether the gateway can serve SIP calls whenever it and the cluster have room.
+    pub fn is_in_sip_service(&self) -> bool {
+        self.is_healthy.load(Ordering::Relaxed)
+            && self.has_rtp_port.load(Ordering::Relaxed)
+            && !self.is_unavailable()
     }
 
     /// Returns whether every request, even for an existing call, should go to another gateway.
@@ -257,7 +261,7 @@ impl MediaLink {
         self.gateways.borrow().clone()
     }
 
-    /// Returns the callers that [`Self::try_refuse_call`] has refused since the last update.
+    /// Returns the callers that [`Self::try_refuse_sip_call`] has refused since the last update.
     pub fn set_refusing(&self, is_refusing: bool) -> Vec<String> {
         std::mem::replace(
             &mut *self.refused_callers.lock(),
@@ -266,13 +270,14 @@ impl MediaLink {
         .unwrap_or_default()
     }
 
-    /// Returns whether a new call must be refused, and counts it if so.
-    pub fn try_refuse_call(&self, caller_number: String) -> bool {
+    /// Returns whether a new call must be refused. One that finds no room is counted.
+    pub fn try_refuse_sip_call(&self, caller_number: String) -> bool {
         self.refused_callers
             .lock()
             .as_mut()
             .map(|callers| callers.push(caller_number))
             .is_some()
+            || !self.has_rtp_port.load(Ordering::Relaxed)
     }
 
     /// Returns whether every gateway can read a masked resume token.
@@ -284,8 +289,12 @@ impl MediaLink {
         self.masks_tokens.store(masks_tokens, Ordering::Relaxed);
     }
 
-    pub fn set_capacity(&self, has_capacity: bool) {
-        self.has_capacity.store(has_capacity, Ordering::Relaxed);
+    pub fn set_healthy(&self, is_healthy: bool) {
+        self.is_healthy.store(is_healthy, Ordering::Relaxed);
+    }
+
+    pub fn set_rtp_port_free(&self, has_rtp_port: bool) {
+        self.has_rtp_port.store(has_rtp_port, Ordering::Relaxed);
     }
 }
 

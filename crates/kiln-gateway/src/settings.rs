@@ -55,7 +55,7 @@ impl Default for Settings {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TwilioSettings {
-    /// A file with the account's auth token. With it, every request must be signed.
+    /// A file with the account's auth token, or two on separate lines during a rotation. With it, every request must be signed.
     pub auth_token_file: Option<PathBuf>,
     /// The scheme, host and any path prefix at which Twilio reaches the webhooks. Default: the request's `Host`.
     pub public_url: Option<String>,
@@ -141,7 +141,7 @@ impl Default for SipSettings {
 
 impl TwilioSettings {
     fn validate_account(&self, listeners: &Listeners) -> anyhow::Result<()> {
-        let auth_token = self.read_auth_token()?;
+        let auth_token = crate::twilio::AuthTokens::load(self)?;
         let is_local = listeners
             .twilio
             .is_none_or(|address| address.ip().is_loopback());
@@ -172,16 +172,10 @@ impl TwilioSettings {
         );
         Ok(())
     }
-
-    pub(crate) fn read_auth_token(&self) -> anyhow::Result<Option<String>> {
-        (self.auth_token_file.as_deref())
-            .map(|path| read_secret("gateway.twilio.auth_token_file", path))
-            .transpose()
-    }
 }
 
 /// Reads the file of the setting `key`, without a byte order mark or surrounding white space.
-fn read_secret(key: &str, path: &Path) -> anyhow::Result<String> {
+pub(crate) fn read_secret(key: &str, path: &Path) -> anyhow::Result<String> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("{key}: cannot read {}", path.display()))?;
     let secret = text.trim_start_matches('\u{feff}').trim();

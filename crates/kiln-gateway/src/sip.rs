@@ -10,6 +10,7 @@ mod hosts;
 mod info;
 mod key_queue;
 mod limits;
+mod next_hop;
 mod overload;
 mod recording;
 mod sdp;

@@ -1,6 +1,7 @@
 //! Twilio Media Streams: the webhooks on the signalling thread, and the stream on the event loop.
 
 mod api;
+mod auth_tokens;
 mod call_sids;
 mod failover;
 mod http;
@@ -16,6 +17,7 @@ mod urls;
 mod webhook;
 
 pub(crate) use api::is_sid;
+pub(crate) use auth_tokens::AuthTokens;
 pub(crate) use failover::Failover;
 pub(crate) use http::start_server;
 pub use stream::TwilioStream;

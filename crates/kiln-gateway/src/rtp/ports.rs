@@ -112,6 +112,8 @@ pub(crate) struct PortPool {
     /// When each route that has received packets without a call can be used again.
     blocked_routes: FxHashMap<Route, Timestamp>,
     next_expiry_at: Timestamp,
+    /// The last attempt to bind a port has failed.
+    is_range_exhausted: bool,
     reader: SocketReader,
     ring: Option<PacketRing>,
     raw_socket: Option<Arc<RawSocket>>,
@@ -128,6 +130,7 @@ impl PortPool {
             assignments: FxHashMap::default(),
             blocked_routes: FxHashMap::default(),
             next_expiry_at: Timestamp::ZERO,
+            is_range_exhausted: false,
             reader: SocketReader::new(ip.is_ipv6()),
             ring: None,
             raw_socket: None,
@@ -204,6 +207,21 @@ impl PortPool {
         {}
     }
 
+    /// Returns whether a new call would get a port.
+    pub fn has_free_port(&self, now: Timestamp) -> bool {
+        !self.is_range_exhausted
+            || (self.entries.iter()).any(|entry| {
+                entry.call_index.is_none() && entry.usable_at <= now + PORT_OBSERVATION_PERIOD
+            })
+    }
+
+    /// Binds the ports that another process has released, if no call could get one.
+    pub fn retry_exhausted_range(&mut self, now: Timestamp, registry: &Registry) {
+        if !self.has_free_port(now) {
+            self.open_spare_ports(now, registry);
+        }
+    }
+
     /// Leaves the ports of a past peak to other gateways on the host. Calls fill the first entries.
     fn close_surplus_ports(&mut self, now: Timestamp) {
         while self.entries.len() > self.assignments.len() + 2 * self.count_spare_ports()
@@ -276,6 +294,7 @@ impl PortPool {
 
     /// Binds a pair of ports, at random because gateways may share a host.
     fn open_port(&mut self, now: Timestamp, registry: &Registry) -> io::Result<()> {
+        self.is_range_exhausted = true;
         let pair_count = usize::from(self.range[1] - self.range[0]).div_ceil(2);
         let pair_indexes = rand::seq::index::sample(
             &mut rand::rng(),
@@ -311,6 +330,7 @@ impl PortPool {
                 usable_at: now + PORT_OBSERVATION_PERIOD,
                 quiet_at: now,
             });
+            self.is_range_exhausted = false;
             return Ok(());
         }
         Err(io::Error::other(format!(

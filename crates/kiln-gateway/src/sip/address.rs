@@ -7,9 +7,9 @@ use std::net::SocketAddr;
 
 use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Host, HostWithPort, Param, Request, Transport, Uri, parse_uri};
-use rsipstack::transaction::endpoint::TargetLocator;
 use rsipstack::transport::{SipAddr, SipConnection};
 
+use super::next_hop::DEFAULT_PORT;
 use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
 
 /// Returns the text of the first URI in the header `name`, such as `From` or `Contact`.
@@ -140,14 +140,22 @@ pub(super) fn parse_next_hop(uri: &Uri) -> rsipstack::Result<SipAddr> {
     }
 }
 
-/// Makes the transaction layer use [`parse_next_hop`].
-pub(super) struct NextHopLocator;
-
-#[async_trait::async_trait]
-impl TargetLocator for NextHopLocator {
-    async fn locate(&self, uri: &Uri) -> rsipstack::Result<SipAddr> {
-        parse_next_hop(uri)
-    }
+/// Returns the source of a `request` over UDP, if it is from a peer behind NAT: the peer has asked for
+/// `rport`, and its `Contact` names the same address as its `Via`, which is not the source.
+pub(super) fn find_translated_source(request: &Request) -> Option<SocketAddr> {
+    let via = request
+        .via_header()
+        .ok()?
+        .first_value()
+        .ok()?
+        .typed()
+        .ok()?;
+    let has_rport = (via.params.iter()).any(|parameter| matches!(parameter, Param::Rport(_)));
+    let contact = parse_next_hop(&build_verbatim_uri(&extract_uri(request, "Contact")?)).ok()?;
+    let source = parse_peer_address(request)?;
+    let [sent_by, contact, actual] = [via.uri.host_with_port, contact.addr, source.into()]
+        .map(|address| (address.host, address.port.map_or(DEFAULT_PORT, u16::from)));
+    (has_rport && contact == sent_by && contact != actual).then_some(source)
 }
 
 #[cfg(test)]

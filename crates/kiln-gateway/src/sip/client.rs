@@ -1,6 +1,7 @@
 //! Runs the gateway's own requests, and answers a carrier's digest challenge.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rsipstack::dialog::authenticate::{Credential, handle_client_authenticate};
 use rsipstack::sip::prelude::*;
@@ -74,6 +75,19 @@ async fn receive_final_response(
         }
     }
     anyhow::bail!("the transaction ended without a response")
+}
+
+/// Returns how long to wait before a request is repeated, if its rejection has `Retry-After`. The jitter
+/// spreads the requests of calls that were rejected together.
+pub(super) fn read_retry_delay(response: &Response) -> Option<Duration> {
+    let value = response.header_value("Retry-After")?;
+    let seconds: u16 = value.trim().split([' ', '(', ';']).next()?.parse().ok()?;
+    // The other codes say that the dialog or the user is gone.
+    matches!(
+        response.status_code.code(),
+        413 | 429 | 480 | 486 | 500 | 503
+    )
+    .then(|| Duration::from_secs_f64(f64::from(seconds) + rand::random_range(0.1..1.0)))
 }
 
 fn is_challenge(response: &Response) -> bool {

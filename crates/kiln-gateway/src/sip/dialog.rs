@@ -5,7 +5,7 @@ use rsipstack::sip::{Header, Method, Request, Version};
 use rsipstack::transaction::random_text;
 use serde::{Deserialize, Serialize};
 
-use super::address::{build_verbatim_uri, extract_uri};
+use super::address::{build_verbatim_uri, extract_uri, find_translated_source};
 use super::build_header;
 
 const TAG_LENGTH: usize = 16;
@@ -39,6 +39,9 @@ pub(super) struct Dialog {
     remote_party: String,
     remote_target: String,
     route_set: Vec<String>,
+    /// `route_set` is only the source of a peer behind NAT, which cannot be reached at its `Contact`.
+    #[serde(default)]
+    is_route_translated: bool,
     pub remote_sequence: u32,
 
     local_sequence: u32,
@@ -61,6 +64,7 @@ impl Dialog {
                 .iter()
                 .map(|header| header.value().to_owned())
                 .collect(),
+            is_route_translated: false,
             remote_sequence: invite.cseq_header().ok()?.seq().ok()?,
             local_sequence: 0,
             invite_sequence: None,
@@ -123,6 +127,15 @@ impl Dialog {
         let is_in_order = sequence >= self.remote_sequence;
         self.remote_sequence = self.remote_sequence.max(sequence);
         is_in_order
+    }
+
+    /// Sends later requests to the source of `request`, if that is a peer behind NAT without a proxy.
+    pub fn refresh_route(&mut self, request: &Request) {
+        if self.is_route_translated || self.route_set.is_empty() {
+            let source = find_translated_source(request);
+            self.is_route_translated = source.is_some();
+            self.route_set = Vec::from_iter(source.map(|source| format!("<sip:{source};lr>")));
+        }
     }
 
     pub fn refresh_target(&mut self, message: &impl HeadersExt) {

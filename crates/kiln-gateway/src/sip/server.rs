@@ -23,8 +23,6 @@ use crate::leg::MediaLink;
 use crate::{Listeners, Settings, SipSettings};
 
 const DIALOG_QUEUE_LENGTH: usize = 16;
-/// `Retry-After` stops all of a carrier's requests to this gateway, so only a drain sends it.
-const DRAIN_RETRY_AFTER_SECONDS: u32 = 30;
 /// How long a carrier retransmits a request to its first destination (timer F of RFC 3261).
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(32);
 
@@ -159,15 +157,6 @@ impl SipServer {
                 .any(|(time, moved_key)| moved_key == key && time.elapsed() < TRANSACTION_TIMEOUT)
     }
 
-    /// Builds the 503 that makes the carrier try another server.
-    pub(super) fn build_refusal(&self) -> (StatusCode, Option<Header>) {
-        let header = self
-            .link
-            .is_draining()
-            .then(|| build_header("Retry-After", DRAIN_RETRY_AFTER_SECONDS));
-        (StatusCode::ServiceUnavailable, header)
-    }
-
     fn dispatch_request(self: &Arc<Self>, transaction: Box<Transaction>) {
         let request = &transaction.original;
         let (Some(key), Some(peer)) = (parse_dialog_key(request), parse_peer_address(request))
@@ -201,9 +190,9 @@ impl SipServer {
                     self.transport.limits.start_invite(peer),
                 )))
             }
-            (None, Method::Options) if is_outside_dialog && !self.link.has_capacity() => {
-                let (status, header) = self.build_refusal();
-                send_reply(transaction, status, header)
+            // A full gateway answers 200. The carrier would not use it again until a later probe.
+            (None, Method::Options) if is_outside_dialog && !self.link.is_in_sip_service() => {
+                send_reply(transaction, StatusCode::ServiceUnavailable, None)
             }
             (
                 None,

@@ -23,7 +23,7 @@ pub(super) use self::answer::answer_call;
 use self::probe::ProbeSupport;
 use self::transfer::Transfer;
 use super::build_header;
-use super::client::{UnknownOutcome, exchange_request};
+use super::client::{UnknownOutcome, exchange_request, read_retry_delay};
 use super::dialog::{Dialog, read_sequence};
 use super::key_queue::KeyQueue;
 use super::limits::PendingInvite;
@@ -39,6 +39,8 @@ const LAST_PACKET_DELAY: std::time::Duration = std::time::Duration::from_millis(
 /// How long after a rejected BYE the carrier's packets show whether the call has moved.
 const MEDIA_CHECK_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
 const MEDIA_CHECK_COUNT: u32 = 5;
+/// How long a BYE is repeated while its rejections have `Retry-After`.
+const MAX_BYE_DELAY: std::time::Duration = std::time::Duration::from_secs(120);
 /// How long a response waits for a controller to confirm that this gateway is the owner.
 const OWNERSHIP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
@@ -191,6 +193,7 @@ impl Session {
                 }
                 () = wait_until(self.reinvite_at) => self.send_reinvite().await,
                 () = wait_until(self.phase.get_transfer().map(|transfer| transfer.expires_at)) => self.finish_transfer(false).await,
+                () = wait_until(self.phase.get_transfer().and_then(|transfer| transfer.retry_at)) => self.repeat_refer(),
                 () = wait_until(self.expires_at) => {
                     self.expires_at = None;
                     self.close_call(CloseReason::Lost).await;
@@ -220,7 +223,8 @@ impl Session {
             Input::Response(Method::Refer, response)
                 if !response.as_deref().is_some_and(is_success) =>
             {
-                self.finish_transfer(false).await
+                self.handle_refer_rejection(response.as_deref().and_then(read_retry_delay))
+                    .await
             }
             Input::Response(Method::Refer, _) if matches!(self.phase, Phase::Transferring(_)) => {
                 self.state.has_pending_refer = true;
@@ -354,21 +358,35 @@ impl Session {
 
     /// Runs a client transaction in the background. Its final response becomes an [`Input`].
     fn send_request(&mut self, method: Method, headers: Vec<Header>, body: Vec<u8>) {
-        let request = self.state.dialog.build_request(method, headers, body);
+        let mut request = self
+            .state
+            .dialog
+            .build_request(method, headers.clone(), body);
         if self.server.credential.is_some() {
             self.state.dialog.skip_sequence();
         }
         let (server, inputs) = (self.server.clone(), self.queue.sender.clone());
         let (protocol, connection) = (self.state.protocol, self.connection.clone());
+        // A BYE is the dialog's last request, so its repetitions can take the next CSeq numbers.
+        let mut last_dialog = (method == Method::Bye).then(|| self.state.dialog.clone());
         tokio::spawn(async move {
-            let response = exchange_request(
-                &server.transport,
-                request,
-                protocol,
-                connection,
-                server.credential.as_ref(),
-            )
-            .await
+            let deadline = Instant::now() + MAX_BYE_DELAY;
+            let response = loop {
+                let (transport, credential) = (&server.transport, server.credential.as_ref());
+                let response =
+                    exchange_request(transport, request, protocol, connection.clone(), credential)
+                        .await;
+                let retry_at = (response.as_ref().ok().and_then(read_retry_delay))
+                    .map(|delay| Instant::now() + delay);
+                let (Some(dialog), Some(retry_at)) =
+                    (&mut last_dialog, retry_at.filter(|time| *time < deadline))
+                else {
+                    break response;
+                };
+                sleep_until(retry_at).await;
+                request = dialog.build_request(method, headers.clone(), Vec::new());
+                dialog.skip_sequence();
+            }
             .inspect_err(|error| tracing::warn!(%method, %error, "cannot send a SIP request"));
             // A NOTIFY or its timeout decides the transfer.
             if response

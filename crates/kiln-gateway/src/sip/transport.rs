@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Header, Method, Request, SipMessage, StatusCode, Transport};
-use rsipstack::transaction::endpoint::EndpointInnerRef;
+use rsipstack::transaction::endpoint::{EndpointInnerRef, TargetLocator};
 use rsipstack::transaction::key::{TransactionKey, TransactionRole};
 use rsipstack::transaction::{EndpointBuilder, Transaction, TransactionReceiver};
 use rsipstack::transport::channel::ChannelConnection;
@@ -23,13 +23,13 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
 
 use super::address::{
-    NextHopLocator, build_verbatim_uri, extract_uri, parse_next_hop, parse_peer_address,
-    record_source,
+    build_verbatim_uri, extract_uri, parse_next_hop, parse_peer_address, record_source,
 };
 use super::build_header;
 use super::dialog::parse_dialog_key;
 use super::framing::{MAX_MESSAGE_BYTES, parse_datagram, read_message};
 use super::limits::PeerLimits;
+use super::next_hop::{ADDRESS_TIMEOUT, DEFAULT_PORT, NextHops, split_address};
 use super::overload::{Decision, NO_CAPACITY, OverloadFilter, STATELESS_TAG};
 use super::recording::is_recording_invite;
 use crate::leg::MediaLink;
@@ -41,10 +41,11 @@ use crate::{Listeners, SipSettings, tls};
 /// Holds the responses when a failed gateway's calls are all adopted at once.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 const RECONNECTION_INTERVAL: Duration = Duration::from_millis(500);
-/// This many intervals are the 32 s of a transaction.
-const MAX_RECONNECTION_COUNT: u32 = 64;
-/// A connection fails if its data is unacknowledged for this long, as when a firewall has forgotten it.
-const TCP_USER_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long without a response, a request is also sent on a new connection, because a firewall
+/// may have forgotten the first. That one stays open, because the carrier may accept no other.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection fails if its data is unacknowledged for this long, which outlasts a transaction.
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(40);
 const SEND_QUEUE_LENGTH: usize = 4096;
 /// A connection with no message for this long is closed. A later request opens a new one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -87,6 +88,7 @@ pub(super) struct SipTransport {
     settings: Arc<SipSettings>,
     refusals: RefusalLog,
     endpoint: EndpointInnerRef,
+    next_hops: NextHops,
     port: u16,
     tls_port: u16,
     tls_connector: Option<TlsConnector>,
@@ -113,9 +115,10 @@ impl SipTransport {
         token.cancel();
         let udp = UdpConnection::from_socket(Arc::new(socket), None, Some(token)).await?;
         layer.add_transport(udp.clone().into());
+        let next_hops = NextHops::new(address.ip());
         let endpoint = EndpointBuilder::new()
             .with_user_agent("Kiln")
-            .with_target_locator(Box::new(NextHopLocator))
+            .with_target_locator(Box::new(next_hops.clone()))
             .with_transport_layer(layer)
             .build();
         let transactions = endpoint.incoming_transactions()?;
@@ -128,6 +131,7 @@ impl SipTransport {
             settings: settings.clone(),
             refusals: RefusalLog::default(),
             endpoint: endpoint.inner.clone(),
+            next_hops,
             port: address.port(),
             tls_port: tls.map_or(0, |(_, address)| address.port()),
             tls_connector: tls
@@ -190,40 +194,69 @@ impl SipTransport {
         Ok(transaction)
     }
 
-    /// Returns the next response of a client `transaction`. If its connection closes first, the request
-    /// is retransmitted on a new one, because a connection can fail unnoticed while it is idle.
-    /// That sets `is_retransmitted`.
+    /// Returns the next response of a client `transaction`. If it has had none and its address or its
+    /// connection is silent, or if that connection closes, the request is retransmitted to the name's next
+    /// address or on a new connection. The latter sets `is_retransmitted`.
     pub async fn receive_response(
         self: &Arc<Self>,
         transaction: &mut Transaction,
         is_retransmitted: &mut bool,
     ) -> Option<SipMessage> {
         let protocol = Protocol::from_connection(transaction.connection.as_ref());
-        for attempt_index in 0..MAX_RECONNECTION_COUNT {
-            let token = (transaction.connection.as_ref()).and_then(SipConnection::cancel_token);
-            let Some(token) = token.filter(|_| protocol != Protocol::Udp) else {
-                break;
-            };
-            tokio::select! {
-                biased;
-                message = transaction.receive() => return message,
-                () = token.cancelled() => {}
-            }
-            let request = transaction.original.clone();
+        if protocol == Protocol::Udp {
+            return self.receive_datagram_response(transaction).await;
+        }
+        let request = transaction.original.clone();
+        let mut silence = match transaction.last_response {
+            None => RESPONSE_TIMEOUT,
+            Some(_) => Duration::MAX,
+        };
+        let mut interval = Duration::ZERO;
+        // The transaction's own timer ends this loop.
+        loop {
+            let previous = transaction.connection.clone()?;
             let reconnect = async {
-                tokio::time::sleep(RECONNECTION_INTERVAL * attempt_index.min(1)).await;
-                timeout(HANDSHAKE_TIMEOUT, self.connect(protocol, &request)).await
+                _ = timeout(silence, previous.cancel_token()?.cancelled_owned()).await;
+                tokio::time::sleep(interval).await;
+                let connection = timeout(HANDSHAKE_TIMEOUT, self.connect(protocol, &request)).await;
+                connection.ok()?.ok()
             };
             // The carrier may also respond on a connection of its own (RFC 3261, section 18.2.2).
-            let result = tokio::select! {
+            let connection = tokio::select! {
                 biased;
                 message = transaction.receive() => return message,
-                result = reconnect => result,
+                connection = reconnect => connection,
             };
-            if let Ok(Ok(connection)) = result {
+            (silence, interval) = (Duration::ZERO, RECONNECTION_INTERVAL);
+            if let Some(connection) = connection {
                 // A failed send closes the connection.
-                let _ = connection.send(request.into(), None).await;
+                let _ = connection.send(request.clone().into(), None).await;
                 (transaction.connection, *is_retransmitted) = (Some(connection), true);
+                silence = RESPONSE_TIMEOUT;
+            }
+        }
+    }
+
+    async fn receive_datagram_response(&self, transaction: &mut Transaction) -> Option<SipMessage> {
+        while transaction.last_response.is_none() {
+            if let Ok(message) = timeout(ADDRESS_TIMEOUT, transaction.receive()).await {
+                return message;
+            }
+            let destination = transaction.destination.as_ref();
+            if let Some(address) = destination.and_then(|address| address.get_socketaddr().ok()) {
+                self.next_hops.record_failure(address);
+                let hop = self
+                    .next_hops
+                    .locate(&transaction.original.destination())
+                    .await;
+                if let Ok(hop) = hop
+                    && hop.get_socketaddr().is_ok_and(|next| next != address)
+                    && let Some(connection) = &transaction.connection
+                {
+                    // A failed send is a lost datagram, which the transaction retransmits.
+                    _ = (connection.send(transaction.original.clone().into(), Some(&hop))).await;
+                    transaction.destination = Some(hop);
+                }
             }
         }
         transaction.receive().await
@@ -278,16 +311,8 @@ impl SipTransport {
         protocol: Protocol,
         request: &Request,
     ) -> anyhow::Result<SipConnection> {
-        let target = parse_next_hop(&request.destination())?.addr;
-        let host = target.host.to_string().trim_matches(['[', ']']).to_owned();
-        let port = target.port.map_or(
-            if protocol == Protocol::Tls {
-                5061
-            } else {
-                5060
-            },
-            u16::from,
-        );
+        let default_port = DEFAULT_PORT + u16::from(protocol == Protocol::Tls);
+        let (host, port) = split_address(&parse_next_hop(&request.destination())?, default_port);
         let slot = {
             let mut slots = self
                 .outbound_connections
@@ -308,7 +333,7 @@ impl SipTransport {
         if let Some(connection) = slot.clone().filter(is_open) {
             return Ok(connection);
         }
-        let stream = connect_tcp((host.as_str(), port)).await?;
+        let stream = self.connect_host(&host, port).await?;
         let (connection, outgoing) = create_connection(protocol, stream.peer_addr()?).await?;
         let stream: Box<dyn ByteStream> = match protocol {
             Protocol::Tls => {
@@ -324,6 +349,19 @@ impl SipTransport {
             Activity::default(),
         ));
         Ok(slot.insert(connection).clone())
+    }
+
+    /// Tries the addresses of `host` in turn. The last has the rest of the caller's timeout.
+    async fn connect_host(&self, host: &str, port: u16) -> anyhow::Result<TcpStream> {
+        let mut addresses = self.next_hops.list_addresses(host, port).await?;
+        let last_address = addresses.pop().context("the name has no address")?;
+        for address in addresses {
+            match timeout(ADDRESS_TIMEOUT, connect_tcp(address)).await {
+                Ok(Ok(stream)) => return Ok(stream),
+                _ => self.next_hops.record_failure(address),
+            }
+        }
+        Ok(connect_tcp(last_address).await?)
     }
 
     /// Returns the names that the certificate of `host` may have. A carrier that routes by IP address
@@ -396,7 +434,7 @@ impl SipTransport {
                 datagram => {
                     async {
                         match filter.filter_datagram(datagram, peer.get_socketaddr()?, |number| {
-                            self.try_refuse_call(number)
+                            self.link.try_refuse_sip_call(number)
                         }) {
                             Decision::Parse => {
                                 self.handle_message(parse_datagram(datagram)?, &connection, &peer)
@@ -441,7 +479,7 @@ impl SipTransport {
             if is_new
                 && starts_call
                 && !is_recording_invite(request)
-                && self.try_refuse_call(
+                && self.link.try_refuse_sip_call(
                     super::address::parse_caller_number(request).unwrap_or_default(),
                 )
             {
@@ -460,11 +498,6 @@ impl SipTransport {
         // The dispatcher runs before the next message, which bounds its queue.
         tokio::task::yield_now().await;
         Ok(())
-    }
-
-    /// A draining gateway's refusal has `Retry-After`, which the dispatcher adds.
-    fn try_refuse_call(&self, caller_number: String) -> bool {
-        !self.link.is_draining() && self.link.try_refuse_call(caller_number)
     }
 
     /// Answers 503 without a transaction. The carrier repeats its request if the response is lost.
@@ -558,7 +591,7 @@ fn is_open(connection: &SipConnection) -> bool {
         .is_some_and(|token| !token.is_cancelled())
 }
 
-async fn connect_tcp(address: impl tokio::net::ToSocketAddrs) -> std::io::Result<TcpStream> {
+async fn connect_tcp(address: SocketAddr) -> std::io::Result<TcpStream> {
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::sync::Semaphore;
 
+use super::AuthTokens;
 use crate::TwilioSettings;
 
 const DEFAULT_API_URL: &str = "https://api.twilio.com";
@@ -17,17 +18,17 @@ pub(super) struct TwilioApi {
     client: reqwest::Client,
     calls_url: String,
     account_sid: String,
-    auth_token: String,
+    auth_tokens: AuthTokens,
     permits: Semaphore,
 }
 
 impl TwilioApi {
     /// Returns `None` unless `settings` has an account and its token.
     pub fn new(settings: &TwilioSettings) -> anyhow::Result<Option<Self>> {
-        let Some((account_sid, auth_token)) = settings
+        let Some((account_sid, auth_tokens)) = settings
             .account_sid
             .clone()
-            .zip(settings.read_auth_token()?)
+            .zip(AuthTokens::load(settings)?)
         else {
             return Ok(None);
         };
@@ -40,7 +41,7 @@ impl TwilioApi {
             client: reqwest::Client::builder().no_proxy().build()?,
             calls_url: format!("{api_url}/2010-04-01/Accounts/{account_sid}/Calls"),
             account_sid,
-            auth_token,
+            auth_tokens,
             permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
         }))
     }
@@ -79,15 +80,21 @@ impl TwilioApi {
         form: &[(String, &str)],
     ) -> anyhow::Result<()> {
         ensure!(is_sid(call_sid), "CallSid {call_sid:?} is malformed");
-        let request = self
-            .client
-            .post(format!("{}/{call_sid}{suffix}", self.calls_url))
-            .basic_auth(&self.account_sid, Some(&self.auth_token))
-            .form(form);
+        let url = format!("{}/{call_sid}{suffix}", self.calls_url);
         let exchange = async {
             let _permit = self.permits.acquire().await?;
-            // Reading the body frees the connection for the next request.
-            let body = async { request.send().await?.error_for_status()?.bytes().await };
+            let body = async {
+                let mut tokens = self.auth_tokens.read_tokens().into_iter();
+                loop {
+                    let request =
+                        (self.client.post(&url)).basic_auth(&self.account_sid, tokens.next());
+                    let response = request.form(form).send().await?;
+                    if response.status() != reqwest::StatusCode::UNAUTHORIZED || tokens.len() == 0 {
+                        // Reading the body frees the connection for the next request.
+                        break response.error_for_status()?.bytes().await;
+                    }
+                }
+            };
             // The URL has `call_sid`, which unmasks a resume token, so it must not be logged.
             body.await.map_err(reqwest::Error::without_url)?;
             Ok(())

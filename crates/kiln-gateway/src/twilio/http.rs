@@ -42,7 +42,7 @@ type Transport = TokioIo<Either<TcpStream, TlsStream<TcpStream>>>;
 struct Server {
     webhooks: Arc<Webhooks>,
     link: MediaLink,
-    auth_token: Option<String>,
+    auth_tokens: Option<super::AuthTokens>,
     urls: UrlSettings,
     refusals: RefusalLog,
     /// Limits the streams that have not yet sent `start`.
@@ -66,7 +66,7 @@ pub(crate) fn start_server(
             settings.transfer_to.clone(),
         )),
         link,
-        auth_token: settings.read_auth_token()?,
+        auth_tokens: super::AuthTokens::load(settings)?,
         urls,
         refusals: RefusalLog::default(),
         upgrade_permits: Arc::new(Semaphore::new(max_connections)),
@@ -255,16 +255,16 @@ impl Server {
         urls: &[String],
         fields: &[(String, String)],
     ) -> Result<(), StatusCode> {
-        let Some(auth_token) = &self.auth_token else {
+        let Some(auth_tokens) = &self.auth_tokens else {
             return Ok(());
         };
         let signature = request
             .headers
             .get("x-twilio-signature")
             .ok_or(StatusCode::FORBIDDEN)?;
-        let is_valid = urls
-            .iter()
-            .any(|url| verify_signature(auth_token, url, fields, signature.as_bytes()));
+        let is_valid = auth_tokens.read_tokens().iter().any(|auth_token| {
+            (urls.iter()).any(|url| verify_signature(auth_token, url, fields, signature.as_bytes()))
+        });
         is_valid.then_some(()).ok_or(StatusCode::FORBIDDEN)
     }
 }

@@ -10,5 +10,6 @@ mod redundancy;
 mod sip;
 mod sip_carrier;
 mod sip_peers;
+mod sip_requests;
 mod twilio;
 mod twilio_retries;

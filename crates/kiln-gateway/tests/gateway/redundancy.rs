@@ -22,7 +22,7 @@ const TWILIO: Twilio = Twilio {
 /// Twilio's REST API.
 struct MockApi {
     listener: TcpListener,
-    _token_file: tempfile::NamedTempFile,
+    token_file: tempfile::NamedTempFile,
 }
 
 impl MockApi {
@@ -41,12 +41,21 @@ impl MockApi {
         settings.stream_url = Some("wss://localhost/{gateway}/twilio/stream".to_owned());
         Self {
             listener,
-            _token_file: token_file,
+            token_file,
         }
     }
 
     /// Answers a request for `resource` with `status`, and returns its form.
     fn answer_request(&self, resource: &str, status: u16) -> BTreeMap<String, String> {
+        self.answer_request_with_token("token", resource, status)
+    }
+
+    fn answer_request_with_token(
+        &self,
+        token: &str,
+        resource: &str,
+        status: u16,
+    ) -> BTreeMap<String, String> {
         let mut stream = BufReader::new(self.listener.accept().unwrap().0);
         let mut head = String::new();
         while stream.read_line(&mut head).unwrap() > 2 {}
@@ -56,7 +65,7 @@ impl MockApi {
         );
         assert_eq!(
             find_line(&head, "authorization: Basic "),
-            base64_simd::STANDARD.encode_to_string("AC1:token")
+            base64_simd::STANDARD.encode_to_string(format!("AC1:{token}"))
         );
         let mut body = vec![0; find_line(&head, "content-length: ").parse().unwrap()];
         stream.read_exact(&mut body).unwrap();
@@ -175,6 +184,35 @@ fn call_of_a_frozen_gateway_is_redirected_through_the_api_until_that_succeeds() 
     stream.send_audio(0, &build_audio(2));
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
     assert_eq!(cluster.lock_controller().close_reason, None);
+}
+
+#[test]
+fn auth_token_is_rotated_without_a_restart() {
+    let mut cluster = Cluster::start();
+    let api = MockApi::start(&mut cluster);
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let is_accepted = |auth_token| {
+        let twilio = Twilio {
+            auth_token,
+            ..TWILIO
+        };
+        let response = twilio.post_form(&gateways[0], "/twilio/unknown", "");
+        !response.starts_with("HTTP/1.1 403")
+    };
+    // A file that is being rewritten is empty, and leaves the tokens unchanged.
+    for (text, expected) in [
+        ("token", [true, false]),
+        ("next", [false, true]),
+        ("", [false, true]),
+        ("next\r\ntoken\r\n", [true, true]),
+    ] {
+        std::fs::write(&api.token_file, text).unwrap();
+        assert_eq!(["token", "next"].map(is_accepted), expected, "{text:?}");
+    }
+    let _call = TWILIO.start_call(&cluster, &gateways[0]);
+    (cluster.lock_controller()).request_adoption(&gateways[1].name);
+    api.answer_request_with_token("next", "CA1.json", 401);
+    api.answer_request_with_token("token", "CA1.json", 200);
 }
 
 #[test]

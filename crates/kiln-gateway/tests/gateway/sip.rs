@@ -459,7 +459,7 @@ fn draining_gateway_hands_its_call_to_another_gateway() {
     gateways[1].node.request_drain();
     let response = Carrier::new(gateways[1].sip_address).send_request("OPTIONS", "", "");
     assert!(
-        response.starts_with("SIP/2.0 503") && response.contains("Retry-After"),
+        response.starts_with("SIP/2.0 503") && !response.contains("Retry-After"),
         "{response}"
     );
     wait_for_handover(&gateways[0]);

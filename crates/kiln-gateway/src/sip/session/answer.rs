@@ -30,6 +30,9 @@ const RINGING_DELAY: Duration = Duration::from_millis(250);
 const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) type Rejection = (StatusCode, Option<Header>);
+/// Makes the carrier try another gateway. With `Retry-After`, it would avoid this one after a restart
+/// too, and so all of them during a rolling restart.
+const REFUSAL: Rejection = (StatusCode::ServiceUnavailable, None);
 
 /// Serves a new call from its INVITE to its end.
 pub(in crate::sip) async fn answer_call(
@@ -62,8 +65,7 @@ async fn admit_call(
     resolve_hosts(&mut transaction.original.body).await;
     let protocol = Protocol::from_connection(transaction.connection.as_ref());
     let (state, source) = parse_invite(&server, &transaction.original, protocol)?;
-    let mut queue =
-        (server.register_dialog(&state.dialog.key)).ok_or_else(|| server.build_refusal())?;
+    let mut queue = (server.register_dialog(&state.dialog.key)).ok_or(REFUSAL)?;
     // If the connection has failed, sending the answer reports it.
     let _ = transaction.send_trying().await;
     let to_header = build_header("To", &state.dialog.local_party);
@@ -79,12 +81,12 @@ async fn admit_call(
         result = leg.wait_until_started() => result.map_err(|outcome| match outcome {
             // The call of a copy is over, so no other gateway would accept it.
             LegOutcome::Completed if state.negotiation.is_recording => (StatusCode::NotFound, None),
-            _ => server.build_refusal(),
+            _ => REFUSAL,
         })?,
     };
     let mut session = Session::new(server, queue, leg, call.credentials.call_id, state);
     if !session.configure_media().await {
-        return Err(session.server.build_refusal());
+        return Err(REFUSAL);
     }
     Ok(session)
 }

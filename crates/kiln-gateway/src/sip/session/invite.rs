@@ -12,10 +12,12 @@ use tokio::time::Instant;
 use super::{Input, OWNERSHIP_TIMEOUT, Role, Session, SessionState, is_success};
 use crate::leg::{CarrierState, Command};
 use crate::rtp::RtpParameters;
+use crate::sip::client::read_retry_delay;
 use crate::sip::hosts::resolve_hosts;
 use crate::sip::sdp::extract_body_part;
 use crate::sip::server::{request_retry, send_reply, wait_for_request};
 use crate::sip::session_timer::{MIN_INTERVAL_SECONDS, SessionTimer};
+use crate::sip::transport::Protocol;
 use crate::sip::{ALLOWED_METHODS, CALL_ID_HEADER, build_header};
 
 /// The longest wait before another re-INVITE, for the side that did not choose the Call-ID
@@ -54,6 +56,9 @@ impl SessionState {
         }
         self.timer = timer;
         self.dialog.refresh_target(request);
+        if self.protocol == Protocol::Udp {
+            self.dialog.refresh_route(request);
+        }
         Ok(())
     }
 }
@@ -193,6 +198,7 @@ impl Session {
         self.is_offer_pending = false;
         self.leg.send_command(Command::CompleteReinvite).await;
         let code = response.map(|response| response.status_code.code());
+        let retry_delay = response.and_then(read_retry_delay);
         match response {
             Some(response) if is_success(response) => {
                 self.state.dialog.refresh_target(response);
@@ -203,6 +209,10 @@ impl Session {
                 }
                 self.apply_answer(response, &response.body).await;
             }
+            // Another gateway's re-INVITE would meet the same limit.
+            _ if retry_delay.is_some() && self.role == Role::Owner => {
+                self.handle_rejection(retry_delay)
+            }
             // The controller returns the call to its former owner, or chooses another.
             _ if !self.is_established
                 && !matches!((code, self.role), (Some(481), _) | (Some(491), Role::Owner)) =>
@@ -210,7 +220,7 @@ impl Session {
                 self.leg.send_command(Command::EndSource).await
             }
             Some(response) if !matches!(response.status_code.code(), 408 | 481) => {
-                self.handle_rejection()
+                self.handle_rejection(None)
             }
             _ => self.close_call(CloseReason::Lost).await,
         }
@@ -280,12 +290,14 @@ impl Session {
 
     /// Retries a rejected re-INVITE. The session continues unchanged (RFC 3261, section 14.1), so only
     /// its session timer or the media timeout ends an established call.
-    fn handle_rejection(&mut self) {
+    fn handle_rejection(&mut self, retry_delay: Option<Duration>) {
         if self.is_established && self.state.timer.is_none() {
             self.expires_at = None;
         }
         self.rejection_count += 1;
-        if self.rejection_count > MAX_FAST_RETRY_COUNT {
+        if let Some(delay) = retry_delay {
+            self.reinvite_at = Some(Instant::now() + delay);
+        } else if self.rejection_count > MAX_FAST_RETRY_COUNT {
             self.reinvite_at = Some(Instant::now() + SLOW_RETRY_DELAY);
         } else {
             self.schedule_retry();

@@ -22,6 +22,8 @@ const RINGING_TIMEOUT: Duration = Duration::from_secs(180);
 pub(super) struct Transfer {
     pub reason: CloseReason,
     pub expires_at: Instant,
+    /// When to repeat a REFER whose rejection had `Retry-After`.
+    pub retry_at: Option<Instant>,
 }
 
 impl Session {
@@ -35,6 +37,7 @@ impl Session {
             Some(Transfer {
                 reason,
                 expires_at: Instant::now() + NOTIFY_TIMEOUT,
+                retry_at: None,
             })
         } else {
             self.send_refer(reason)
@@ -76,7 +79,31 @@ impl Session {
         Some(Transfer {
             reason,
             expires_at: Instant::now() + NOTIFY_TIMEOUT,
+            retry_at: None,
         })
+    }
+
+    /// Fails the transfer, unless the carrier asks for a repetition before its timeout.
+    pub(super) async fn handle_refer_rejection(&mut self, retry_delay: Option<Duration>) {
+        match (
+            &mut self.phase,
+            retry_delay.map(|delay| Instant::now() + delay),
+        ) {
+            (Phase::Transferring(transfer) | Phase::Rescuing(transfer), Some(retry_at))
+                if retry_at < transfer.expires_at =>
+            {
+                transfer.retry_at = Some(retry_at)
+            }
+            _ => self.finish_transfer(false).await,
+        }
+    }
+
+    pub(super) fn repeat_refer(&mut self) {
+        if let Phase::Transferring(transfer) | Phase::Rescuing(transfer) = &mut self.phase {
+            transfer.retry_at = None;
+            let reason = transfer.reason;
+            self.send_refer(reason);
+        }
     }
 
     pub(super) async fn handle_notify(&mut self, mut transaction: Box<Transaction>) {
