@@ -1,19 +1,27 @@
-"""Lays out a benchmark cluster on separate hosts, and runs one host's share of it.
+"""Runs a benchmark on separate hosts, without any connection between them but Kiln's own.
 
-Copy the binaries and one `kiln cluster certificates` directory to every host. Then run each step
+Copy the binaries and one `kiln cluster certificates` directory to every host. Then run one command
 on all hosts at once, with the same arguments except for `--host`:
 
-    run_cluster.py start --host NAME --calls 1500 --tls tls --gateways a b c --controllers d e f \\
-        --logs g h i --workers j k l --stores m --generators n o
-    run_cluster.py load ... -- --calls 1000 --transport sip --start-at TIME --measurements FILE
-    run_cluster.py stop ...
+    run_cluster.py run --host NAME --start-at TIME --output OUTPUT --calls 1500 --tls tls \\
+        --gateways a b c --controllers d e f --logs g h i --workers j k l --stores m \\
+        --generators n o -- --workload workloads/silent-zone-loss.toml --calls 1000 --transport sip
+
+Each host starts its share of the cluster, and from the Unix time TIME plays its callers, applies
+its faults and measures itself. It leaves at most 250 kB in OUTPUT. The options after `--` go to
+`kiln bench`. When every host has finished:
+
+    run_cluster.py stop           # on every host: kills its processes and deletes its data
+    run_cluster.py merge FILES    # FILES holds every host's OUTPUT, each in a subdirectory
 
 A host's zone is its index in a list, modulo 3. A host may have several roles. The first store also
-runs the stand-in claims system. Pool the generators' files with `kiln bench --merge`.
+runs the stand-in claims system, which behaves as in `peak`.
 """
 
 import argparse
+import gzip
 import json
+import lzma
 import math
 import os
 import shutil
@@ -21,6 +29,8 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
+import time
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -28,16 +38,31 @@ from typing import Any
 ROOT = Path(__file__).resolve().parents[1]
 ROLES = ["gateways", "controllers", "logs", "workers", "stores", "generators"]
 STORE_PORT = 9000
+FLOOR_PORT = 9001
 # The reference profile's fleet for 40,000 calls.
 WORKER_COUNTS = tomllib.loads((ROOT / "profiles/reference.toml").read_text())["fleet"]
+CLAIMS = tomllib.loads((ROOT / "workloads/peak.toml").read_text())["claims"]
 STORE_ENVIRONMENT = {"AWS_ALLOW_HTTP": "true", "NO_PROXY": "*"}
+# The cluster must be ready this long before --start-at, when the generators connect to it.
+PREPARATION_S = 15
+MAX_OUTPUT_BYTES = 250_000
+MAX_LOG_BYTES = 200_000
+# The histories that `kiln bench --dump` writes of calls without a violation or a drop.
+MINOR_HISTORY_KEYS = ("cut_off", "slow_reply", "stutter", "unpaid")
+
+
+def list_zones(options: argparse.Namespace, role: str) -> list[int]:
+    if role == "gateways" and options.gateways_per_zone:
+        return [zone for zone, count in enumerate(options.gateways_per_zone) for _ in range(count)]
+    return [index % 3 for index in range(len(getattr(options, role)))]
 
 
 def plan_hosts(options: argparse.Namespace) -> dict[str, dict[str, Any]]:
     hosts: dict[str, dict[str, Any]] = {}
     for role in ROLES[:-1]:
+        zones = list_zones(options, role)
         for index, name in enumerate(getattr(options, role)):
-            host = hosts.setdefault(name, {"name": name, "address": name, "zone": index % 3})
+            host = hosts.setdefault(name, {"name": name, "address": name, "zone": zones[index]})
             if role == "gateways":
                 host["gateways"] = options.gateways_per_host
             elif role == "controllers":
@@ -66,6 +91,8 @@ def format_cluster_file(options: argparse.Namespace) -> str:
         "archive.s3.access_key_id": "benchmark",
         "archive.s3.secret_access_key": "benchmark",
         "claims.token": "benchmark-claims-token",
+        "claims_server.error_probability": CLAIMS["error_probability"],
+        "claims_server.lost_response_probability": CLAIMS["lost_response_probability"],
         "gateway.sip.allowed_networks": [
             f"{socket.gethostbyname(name)}/32" for name in options.generators
         ],
@@ -74,13 +101,21 @@ def format_cluster_file(options: argparse.Namespace) -> str:
     return "".join([format_table(settings), *(f"{line}\n" for line in options.set), *hosts])
 
 
-def run_kiln(options: argparse.Namespace, *arguments: str) -> int:
+def start_kiln(
+    options: argparse.Namespace, log_name: str, *arguments: str
+) -> subprocess.Popen[bytes]:
     # Each host uses its own store. The endpoint is not in the file, which must be equal everywhere.
-    names = list(dict.fromkeys(name for role in ROLES for name in getattr(options, role)))
-    store = options.stores[names.index(options.host) % len(options.stores)]
+    store = options.stores[list_hosts(options).index(options.host) % len(options.stores)]
     environment = {**os.environ, **STORE_ENVIRONMENT, "AWS_ENDPOINT": format_store_url(store)}
     command = [options.binaries / "kiln", *arguments, f"--config={options.directory}/cluster.toml"]
-    return subprocess.run(command, env=environment, check=False).returncode
+    with (options.output / f"{log_name}.txt").open("wb") as log:
+        return subprocess.Popen(
+            command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+        )
+
+
+def list_hosts(options: argparse.Namespace) -> list[str]:
+    return list(dict.fromkeys(name for role in ROLES for name in getattr(options, role)))
 
 
 def format_store_url(name: str) -> str:
@@ -99,21 +134,98 @@ def start_store(options: argparse.Namespace) -> None:
     (options.directory / "store.pid").write_text(str(process.pid))
 
 
-def start_host(options: argparse.Namespace) -> int:
+def start_nodes(options: argparse.Namespace) -> None:
     options.directory.mkdir(parents=True)
     (options.directory / "cluster.toml").write_text(format_cluster_file(options))
     if options.host in options.stores:
         start_store(options)
-    if options.host not in plan_hosts(options):
-        return 0
-    return run_kiln(options, "cluster", "up", f"--host={options.host}")
+    if options.host in plan_hosts(options):
+        arguments = ["cluster", "up", f"--host={options.host}", "--no-wait"]
+        if start_kiln(options, "up", *arguments).wait() != 0:
+            sys.exit((options.output / "up.txt").read_text())
 
 
-def play_load(options: argparse.Namespace) -> int:
-    if options.host not in options.generators:
-        return 0
+def start_bench(options: argparse.Namespace, name: str, *arguments: str) -> subprocess.Popen[bytes]:
+    return start_kiln(
+        options,
+        name,
+        "bench",
+        f"--start-at={options.start_at}",
+        f"--measurements={options.output}/{name}.measurements.json",
+        *arguments,
+        *options.bench_arguments,
+    )
+
+
+def start_monitor(options: argparse.Namespace) -> subprocess.Popen[bytes]:
+    arguments = [f"--monitor={options.host}"]
+    if options.host in options.gateways:
+        index = options.gateways.index(options.host) % len(options.generators)
+        arguments.append(f"--floor-receiver={options.generators[index]}:{FLOOR_PORT}")
+    if options.host in options.generators:
+        arguments.append(f"--floor-listen=0.0.0.0:{FLOOR_PORT}")
+    return start_bench(options, "monitor", *arguments)
+
+
+def start_generator(options: argparse.Namespace) -> subprocess.Popen[bytes]:
     shard = f"--shard={options.generators.index(options.host)}/{len(options.generators)}"
-    return run_kiln(options, "bench", shard, "--delete-audio", *options.bench_arguments)
+    dump = f"--dump={options.directory}/histories"
+    return start_bench(options, "generator", shard, dump, "--delete-audio")
+
+
+def save_texts(options: argparse.Namespace, name: str, texts: dict[str, bytes]) -> None:
+    """Writes as many of `texts` to `name` as fit in `MAX_OUTPUT_BYTES`, from the first on."""
+    used_bytes = sum(path.stat().st_size for path in options.output.iterdir())
+    parts = [f"==> {title} <==\n".encode() + text for title, text in texts.items() if text]
+    while parts:
+        compressed = lzma.compress(b"\n".join(parts))
+        if used_bytes + len(compressed) <= MAX_OUTPUT_BYTES:
+            (options.output / name).write_bytes(compressed)
+            return
+        parts = parts[: len(parts) // 2]
+
+
+def save_outputs(options: argparse.Namespace) -> None:
+    for path in options.output.glob("*.measurements.json"):
+        path.with_suffix(".json.gz").write_bytes(gzip.compress(path.read_bytes()))
+        path.unlink()
+    histories = {
+        path.name: path.read_bytes()
+        for path in sorted(options.directory.glob("histories/*.txt"))
+        if not path.name.startswith(MINOR_HISTORY_KEYS)
+    }
+    save_texts(options, "histories.txt.xz", histories)
+    log_paths = sorted(options.directory.glob("data/output/*.log"))
+    logs = {path.name: path.read_bytes()[-MAX_LOG_BYTES:] for path in log_paths}
+    save_texts(options, "nodes.txt.xz", logs)
+
+
+def run_host(options: argparse.Namespace) -> int:
+    """Returns 2 if this host could not measure. Only `merge` judges the run."""
+    if len(list_zones(options, "gateways")) != len(options.gateways):
+        sys.exit(f"--gateways-per-zone must sum to the {len(options.gateways)} --gateways")
+    if options.start_at < time.time() + PREPARATION_S:
+        sys.exit(f"--start-at must be at least {PREPARATION_S} s ahead")
+    if options.directory.exists():
+        sys.exit(f"{options.directory} exists; run `stop` on every host first")
+    if options.host not in list_hosts(options):
+        return 0
+    options.output.mkdir(parents=True, exist_ok=True)
+    start_nodes(options)
+    time.sleep(max(0, options.start_at - PREPARATION_S - time.time()))
+    processes = {"monitor": start_monitor(options)}
+    if options.host in options.generators:
+        processes["generator"] = start_generator(options)
+    if options.host == options.stores[0]:
+        start_kiln(options, "status", "cluster", "status").wait()
+    exit_status = 0
+    for name, process in processes.items():
+        process.wait()
+        if not (options.output / f"{name}.measurements.json").exists():
+            print((options.output / f"{name}.txt").read_text()[-500:], file=sys.stderr)
+            exit_status = 2
+    save_outputs(options)
+    return exit_status
 
 
 def stop_host(options: argparse.Namespace) -> int:
@@ -130,31 +242,57 @@ def stop_host(options: argparse.Namespace) -> int:
     return 0
 
 
-def main() -> int:
-    steps = {"start": start_host, "load": play_load, "stop": stop_host}
+def merge_outputs(options: argparse.Namespace) -> int:
+    """Prints the report and writes `report.json`. Returns the exit status of `kiln bench`."""
+    with tempfile.TemporaryDirectory() as directory:
+        paths = []
+        for index, path in enumerate(sorted(options.files.rglob("*.measurements.json*"))):
+            data = path.read_bytes()
+            paths.append(Path(directory, f"{index}-{path.parent.name}.json"))
+            paths[-1].write_bytes(gzip.decompress(data) if path.suffix == ".gz" else data)
+        if not paths:
+            sys.exit(f"{options.files} has no measurements")
+        report = f"--report={options.files}/report.json"
+        command = [options.binaries / "kiln", "bench", report, "--merge", *paths]
+        return subprocess.run(command, check=False).returncode
+
+
+def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("step", choices=steps)
-    parser.add_argument("--host", required=True, help="this host's name in the lists")
-    parser.add_argument("--calls", type=int, required=True, help="the rated capacity")
-    parser.add_argument("--tls", type=Path, required=True)
+    steps = parser.add_subparsers(required=True)
+    run, stop, merge = (steps.add_parser(name) for name in ["run", "stop", "merge"])
+    for step, function in [(run, run_host), (stop, stop_host), (merge, merge_outputs)]:
+        step.set_defaults(function=function)
+        step.add_argument("--binaries", type=Path, default=ROOT / "target/release")
+    for step in [run, stop]:
+        step.add_argument(
+            "--directory", type=Path, default=Path("kiln-benchmark"), help="for the host's data"
+        )
+    merge.add_argument("files", type=Path, metavar="FILES")
+    run.add_argument("--host", required=True, help="this host's name in the lists")
+    run.add_argument("--start-at", type=int, required=True, help="at least a minute ahead")
+    run.add_argument("--output", type=Path, required=True)
+    run.add_argument("--calls", type=int, required=True, help="the rated capacity")
+    run.add_argument("--tls", type=Path, required=True)
     for role in ROLES:
-        parser.add_argument(f"--{role}", nargs="+", required=True, metavar="HOST")
-    parser.add_argument("--gateways-per-host", type=int, default=1)
-    parser.add_argument("--controllers-per-host", type=int, default=1)
-    parser.add_argument("--set", action="append", default=[], help="a line of the cluster file")
-    parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
-    parser.add_argument(
-        "--directory",
-        type=Path,
-        default=Path("kiln-benchmark"),
-        help="must not exist; `stop` deletes it",
+        run.add_argument(f"--{role}", nargs="+", required=True, metavar="HOST")
+    run.add_argument(
+        "--gateways-per-zone", type=int, nargs=3, help="divides --gateways in order, not in turn"
     )
+    run.add_argument("--gateways-per-host", type=int, default=1)
+    run.add_argument("--controllers-per-host", type=int, default=1)
+    run.add_argument("--set", action="append", default=[], help="a line of the cluster file")
+    return parser
+
+
+def main() -> int:
     separator_index = [*sys.argv, "--"].index("--")
-    options = parser.parse_args(sys.argv[1:separator_index])
+    options = build_parser().parse_args(sys.argv[1:separator_index])
     options.bench_arguments = sys.argv[separator_index + 1 :]
-    return steps[options.step](options)
+    exit_status: int = options.function(options)
+    return exit_status
 
 
 if __name__ == "__main__":

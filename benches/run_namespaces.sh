@@ -6,7 +6,7 @@
 #   benches/run_namespaces.sh CALLS OUTPUT_DIRECTORY FAULT [OPTIONS OF `kiln bench`]
 #
 # FAULT is one of:
-#   none
+#   none                  only the workload's, such as `--workload workloads/silent-zone-loss.toml`
 #   all-zones=PERCENT     loss between all zones
 #   two-zones=PERCENT     loss between zones 0 and 1
 #   controller=PERCENT    loss of what one controller sends
@@ -18,10 +18,10 @@ binaries=${BINARIES:-$root/target/release}
 directory=$(mktemp --directory)
 prefix=kiln-$$
 fault_start_s=35 fault_end_s=85
-# The address is 10.0.ZONE.HOST. Zone 3 has the carrier, the archive and the claims system.
+# The address is 10.0.ZONE.HOST. Zone 3 has two generators, the archive and the claims system.
 gateways=(10.0.{0,1,2}.1 10.0.{0,1,2}.2) controllers=(10.0.{0,1,2}.3 10.0.{0,1,2}.4)
-logs=(10.0.{0,1,2}.5 10.0.{0,1,2}.6) workers=(10.0.{0,1,2}.7) carrier=10.0.3.1
-hosts=("${gateways[@]}" "${controllers[@]}" "${logs[@]}" "${workers[@]}" "$carrier")
+logs=(10.0.{0,1,2}.5 10.0.{0,1,2}.6) workers=(10.0.{0,1,2}.7) carriers=(10.0.3.{1,2})
+hosts=("${gateways[@]}" "${controllers[@]}" "${logs[@]}" "${workers[@]}" "${carriers[@]}")
 
 case $fault in
 none | workers) ;;
@@ -36,18 +36,12 @@ done
 
 run_in() { ip netns exec "$prefix-$1" "${@:2}"; }
 
-run_step() {
-    local process_ids=() status=0
-    for host in "${hosts[@]}"; do
-        run_in "$host" python3 "$root/benches/run_cluster.py" "$1" --host "$host" \
-            --calls $((call_count * 3 / 2)) --tls "$directory/tls" --directory "$directory/$host" \
-            --binaries "$binaries" --gateways "${gateways[@]}" --controllers "${controllers[@]}" \
-            --logs "${logs[@]}" --workers "${workers[@]}" --stores $carrier --generators $carrier \
-            -- "${@:2}" >/dev/null &
-        process_ids+=($!)
-    done
-    for process_id in "${process_ids[@]}"; do wait "$process_id" || status=$?; done
-    return $status
+run_host() {
+    run_in "$1" python3 "$root/benches/run_cluster.py" run --host "$1" --start-at $start_time \
+        --calls $((call_count * 3 / 2)) --tls "$directory/tls" --directory "$directory/$1" \
+        --binaries "$binaries" --output "$output_directory/$1" --gateways "${gateways[@]}" \
+        --controllers "${controllers[@]}" --logs "${logs[@]}" --workers "${workers[@]}" \
+        --stores "${carriers[0]}" --generators "${carriers[@]}" -- "${@:2}"
 }
 
 # The argument is `add` or `delete`.
@@ -69,7 +63,9 @@ change_fault() {
 sleep_until() { sleep $((start_time + $1 - $(date +%s))); }
 
 clean_up() {
-    run_step stop || true
+    for host in "${hosts[@]}"; do
+        python3 "$root/benches/run_cluster.py" stop --binaries "$binaries" --directory "$directory/$host" || true
+    done
     for name in "${hosts[@]}" switch; do ip netns delete "$prefix-$name" || true; done
     rm -rf "$directory"
 }
@@ -89,18 +85,15 @@ done
 
 mkdir -p "$output_directory"
 "$binaries/kiln" cluster certificates "$directory/tls"
-run_step start
-start_time=$(($(date +%s) + 5))
-run_step load --calls "$call_count" --transport sip --duration-scale 0.75 --start-at $start_time \
-    --fault-window $fault_start_s-$fault_end_s --measurements "$directory/part.json" "${@:4}" &
-load_process_id=$!
-sleep_until $fault_start_s
-change_fault add
-sleep_until $((fault_end_s - 10))
-run_in $carrier "$binaries/kiln" cluster status --config "$directory/$carrier/cluster.toml" \
-    >"$output_directory/status.txt" 2>&1 &
-sleep_until $fault_end_s
-change_fault delete
-wait $load_process_id || true
-find "$directory" -name '*.log' -exec cp --target-directory "$output_directory" {} +
-"$binaries/kiln" bench --merge "$directory/part.json" --report "$output_directory/report.json"
+start_time=$(($(date +%s) + 25))
+bench_options=(--calls "$call_count" --transport sip --duration-scale 0.75 "${@:4}")
+[ "$fault" = none ] || bench_options+=(--fault-window "$fault_start_s-$fault_end_s")
+for host in "${hosts[@]}"; do run_host "$host" "${bench_options[@]}" & done
+if [ "$fault" != none ]; then
+    sleep_until $fault_start_s
+    change_fault add
+    sleep_until $fault_end_s
+    change_fault delete
+fi
+wait
+python3 "$root/benches/run_cluster.py" merge --binaries "$binaries" "$output_directory"

@@ -20,7 +20,8 @@ pub use local::LocalCluster;
 pub use ports::PortReservation;
 pub use supervisor::{LaunchOptions, Supervisor};
 pub use supervisor_lock::{
-    ensure_not_running, ensure_same_file, find_supervisor, is_file_open, list_uninherited_variables,
+    ensure_not_running, ensure_same_file, find_supervisor, get_pid_path, is_file_open,
+    list_uninherited_variables,
 };
 pub use topology::{Host, NodeKind, NodeSpec, Port, Share, Topology};
 pub use usage::{RoleUsage, Usage, read_cpu_seconds};

@@ -16,7 +16,8 @@ fn get_lock_path(config: &ClusterConfig, host: Option<&str>) -> PathBuf {
     get_pid_path(config, &format!("supervisor-{}", host.unwrap_or("all")))
 }
 
-pub(crate) fn get_pid_path(config: &ClusterConfig, name: &str) -> PathBuf {
+/// Returns the file that holds the process id of the node `name` while it runs.
+pub fn get_pid_path(config: &ClusterConfig, name: &str) -> PathBuf {
     config.get_data_path(&format!("run/{name}.pid"))
 }
 

@@ -71,6 +71,16 @@ impl LatencyHistogram {
         self.finite_us.len() + self.infinite_count
     }
 
+    /// Iterates over the finite samples' values and their counts.
+    pub(crate) fn iter_buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
+        (self.finite_us.iter_recorded()).map(|bucket| {
+            (
+                Duration::from_micros(bucket.value_iterated_to()),
+                bucket.count_at_value(),
+            )
+        })
+    }
+
     /// Returns the mean of the finite samples, if there are any.
     pub fn get_mean_ms(&self) -> Option<f64> {
         (!self.finite_us.is_empty()).then(|| (self.finite_us.mean() / 100.0).round() / 10.0)

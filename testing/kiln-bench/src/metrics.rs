@@ -80,6 +80,8 @@ define_mergeable! {
         pub windows: BTreeMap<u64, LatencyHistogram>,
         /// Voice-to-voice time of all turns, by the index of their window in the run.
         pub series: BTreeMap<u64, LatencyHistogram>,
+        /// Of each steady turn's reply, the time in which a gap would have been a stutter.
+        pub reply_exposure: LatencyHistogram,
         /// Time from a frame reaching the platform's edge to its acknowledgement.
         pub frame_ack: LatencyHistogram,
         /// The same in fault windows.
@@ -191,6 +193,9 @@ impl Metrics {
                 .entry(window_index)
                 .or_default()
                 .record_or_infinite(latency);
+        }
+        if labels.reply_period == Period::Steady {
+            self.reply_exposure.record(turn.reply_exposure);
         }
         self.update_groups(labels.period, turn, labels, TurnMetrics::record_turn);
         self.update_groups(labels.reply_period, turn, labels, TurnMetrics::record_reply);

@@ -2,6 +2,7 @@
 //!
 //! Every time in this crate is an offset from the start of the run.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -73,7 +74,7 @@ impl Schedule {
 
         let mut log_outages: Vec<(Option<u32>, Range<Duration>)> = Vec::new();
         for fault in &workload.faults {
-            let interval = scale(fault.at_s)..scale(fault.at_s + fault.duration_s);
+            let interval = fault.get_interval(duration_scale);
             if let Some(index) = fault
                 .trunk
                 .as_ref()
@@ -143,6 +144,27 @@ impl Schedule {
         } else {
             Period::Steady
         }
+    }
+
+    /// Lists the faults from start to end. Those that start together are joined.
+    pub(crate) fn list_faults(&self) -> Vec<Range<Duration>> {
+        let mut faults = self.fault_intervals.clone();
+        faults.sort_by_key(|fault| (fault.start, std::cmp::Reverse(fault.end)));
+        faults.dedup_by_key(|fault| fault.start);
+        faults
+    }
+
+    /// Divides the time after warm-up into steady periods and fault windows.
+    pub(crate) fn list_measured_periods(&self) -> Vec<(Range<Duration>, Period)> {
+        let (start, end) = (self.get_warm_up_end(), self.get_end());
+        let boundaries: BTreeSet<_> = (self.fault_intervals.iter())
+            .flat_map(|fault| [fault.start, fault.end + FAULT_WINDOW_TAIL])
+            .map(|time| time.clamp(start, end))
+            .chain([start, end])
+            .collect();
+        std::iter::zip(&boundaries, boundaries.iter().skip(1))
+            .map(|(&start, &end)| (start..end, self.get_interval_period(start, start)))
+            .collect()
     }
 
     /// Returns the time since the start of the latest fault whose window contains `time`.

@@ -12,7 +12,7 @@ const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
 const RECOVERY_TIME: Duration = Duration::from_secs(5);
 const MAX_LOSSLESS_FAULT: Duration = Duration::from_secs(60);
 /// A gateway checks its fence directly before each write.
-const MAX_FRAMES_HELD_IN_PAUSE: u32 = 1;
+pub(crate) const MAX_FRAMES_HELD_IN_PAUSE: u32 = 1;
 /// The fence admits at most 80 ms of audio after the last contact with the controller.
 const MAX_FRAMES_HELD_IN_PARTITION: u32 = 5;
 
@@ -27,9 +27,11 @@ pub enum GatewayFaultKind {
     Partition,
 }
 
-/// The faults of gateways.
+/// The faults of gateways, and of the network that reaches them.
 #[derive(Debug, Clone, Default)]
 pub struct FaultHistory {
+    /// Whether a network that can hold packets lies between the carrier and the gateways.
+    pub has_carrier_network: bool,
     gateway_faults: Vec<(SocketAddr, Range<Timestamp>, GatewayFaultKind)>,
 }
 

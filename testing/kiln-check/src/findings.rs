@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::IpAddr;
+use std::time::Duration;
 
 use kiln_protocol::CallId;
 use serde::{Deserialize, Serialize};
@@ -161,6 +163,12 @@ pub enum Exemption {
     FramesUnconfirmed,
     /// Agent frames that passed a gateway's fence in time and were then held by its fault.
     FramesHeldByGateways,
+    /// Agent frames that left the gateway in time by their RTP timestamps, and arrived too late.
+    FramesHeldInTransit,
+    /// Starts and barge-ins at which the network still held the caller's speech.
+    SpeechHeldInTransit,
+    /// Caller frames that arrived after their gap was logged, and are in a `LatePacket` record.
+    FramesInLatePackets,
     /// Cancellations after which audio is stale at only one bound of an uncertain time.
     InconclusiveStaleAudio,
     /// Starts that are a talk-over at only one bound of an uncertain time.
@@ -229,6 +237,47 @@ pub struct PayoutCounts {
     pub unfinished: u64,
 }
 
+/// The events of one turn, in milliseconds after the caller's last word.
+///
+/// All but `heard_ms` are counted in logged frames, so they lack the frames' way to the controller.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TurnPhases {
+    /// The delivery of that word's last frame, on the caller's clock.
+    pub end_time_us: u64,
+    /// The final transcript reached the controller.
+    pub final_transcript_ms: i64,
+    /// The reply's first words did.
+    pub first_words_ms: i64,
+    /// Its first audio did.
+    pub first_audio_ms: i64,
+    /// The turn policy's wait ended.
+    pub wait_end_ms: i64,
+    /// The controller started to send the audio.
+    pub sent_ms: i64,
+    /// The audio arrived at the platform's edge.
+    pub heard_ms: i64,
+}
+
+/// The measurements that need both the caller's record and the log.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timings {
+    /// Each spoken turn whose reply was heard.
+    pub turns: Vec<TurnPhases>,
+    /// From each decision of a controller to stop audio that was playing, to its last frame.
+    pub stops_to_silence: Vec<Duration>,
+}
+
+/// The calls that changed their controller or their gateway, for any reason.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveCounts {
+    /// Those that changed either.
+    pub count: u64,
+    /// Those that a controller took over.
+    pub controller: u64,
+    /// Those whose audio another gateway played.
+    pub gateway: u64,
+}
+
 /// The results for any number of calls, before the ledger is checked.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Findings {
@@ -238,6 +287,13 @@ pub struct Findings {
     pub checked: CheckedCounts,
     /// The exemptions used so far.
     pub excused: ExemptionCounts,
+    /// The calls that moved so far.
+    pub moved_calls: MoveCounts,
+    /// The timings so far.
+    pub timings: Timings,
+    /// By gateway host, the `frames_lost` that the gateway logged as a gap of the network's making.
+    /// They remain violations unless packet counters confirm that they never arrived.
+    pub unreceived_frames: BTreeMap<IpAddr, u64>,
     /// Calls whose log was checked although it lacked the end of the call.
     pub(crate) unsettled_call_count: u64,
     /// Calls whose log could not be read. Their ledger entries are not compared with it.
@@ -277,6 +333,14 @@ impl Findings {
         self.checked.cancellations += other.checked.cancellations;
         for (exemption, count) in other.excused.0 {
             self.excused.add(exemption, count);
+        }
+        self.moved_calls.count += other.moved_calls.count;
+        self.moved_calls.controller += other.moved_calls.controller;
+        self.moved_calls.gateway += other.moved_calls.gateway;
+        self.timings.turns.extend(other.timings.turns);
+        (self.timings.stops_to_silence).extend(other.timings.stops_to_silence);
+        for (host, count) in other.unreceived_frames {
+            *self.unreceived_frames.entry(host).or_default() += count;
         }
         self.unchecked_calls.extend(other.unchecked_calls);
         self.calls.extend(other.calls);

@@ -22,8 +22,10 @@ pub use anonymous::AnonymousRequests;
 pub use cluster::{CheckProgress, ClusterChecker, ScanSettings};
 pub use faults::{FaultHistory, GatewayFaultKind};
 pub use findings::{
-    CheckedCounts, Exemption, ExemptionCounts, Findings, PayoutCounts, Report, Violation,
-    ViolationKey, Violations,
+    CheckedCounts, Exemption, ExemptionCounts, Findings, MoveCounts, PayoutCounts, Report, Timings,
+    TurnPhases, Violation, ViolationKey, Violations,
 };
 pub use logged::{LoggedCall, LoggedFrames};
-pub use observation::{CallObservation, CallerIntent, FrameDigest, Transport, WordKind};
+pub use observation::{
+    CallObservation, CallerIntent, FrameDigest, MAX_SENDER_LAG, PacketTransit, Transport, WordKind,
+};

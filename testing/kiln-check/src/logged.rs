@@ -32,6 +32,8 @@ pub struct LoggedFrames {
     offsets: Vec<FrameOffsets>,
     /// The frames that are flagged as lost, or as following a loss.
     loss_indexes: Vec<u32>,
+    /// Those whose loss the gateway itself may have caused.
+    client_loss_indexes: Vec<u32>,
 }
 
 /// The fields of one frame, to which the [`FrameOffsets`] of it and the following frames refer.
@@ -122,6 +124,9 @@ impl LoggedFrames {
             };
             if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS) {
                 self.loss_indexes.push(sample.index);
+                if frame.has_flag(CallerFrame::CLIENT_LOSS) {
+                    self.client_loss_indexes.push(sample.index);
+                }
             }
             self.digests.push(compute_frame_digest(frame));
         }
@@ -144,12 +149,13 @@ impl LoggedFrames {
                 ..sample
             });
         }
-        let loss_indexes = other
-            .loss_indexes
-            .iter()
-            .filter(|index| range.contains(index));
-        self.loss_indexes
-            .extend(loss_indexes.map(|index| first_index + index - range.start));
+        for (indexes, other_indexes) in [
+            (&mut self.loss_indexes, &other.loss_indexes),
+            (&mut self.client_loss_indexes, &other.client_loss_indexes),
+        ] {
+            let appended = other_indexes.iter().filter(|index| range.contains(index));
+            indexes.extend(appended.map(|index| first_index + index - range.start));
+        }
         let range = range.start as usize..range.end as usize;
         self.digests.extend(&other.digests[range.clone()]);
         self.offsets.extend(&other.offsets[range]);
@@ -174,6 +180,10 @@ impl LoggedFrames {
         self.loss_indexes
             .iter()
             .any(|index| indexes.contains(index))
+    }
+
+    pub(crate) fn has_client_loss(&self, indexes: &Range<u32>) -> bool {
+        (self.client_loss_indexes.iter()).any(|index| indexes.contains(index))
     }
 
     /// Returns whether `frame_count` of `indexes` are flagged as lost, or the last reveals a loss.

@@ -11,6 +11,8 @@ use kiln_protocol::{Audio, CallId, Epoch, Timestamp, prefetch_bytes};
 pub(crate) const NO_AUDIO: u32 = 0;
 /// A longer interval between two agent frames (one frame plus a 60 ms gap) ends a burst of speech.
 pub(crate) const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(80);
+/// A running gateway sends a packet less than this after the time of its RTP timestamp.
+pub const MAX_SENDER_LAG: Duration = Duration::from_millis(60);
 /// The resolution of stored delivery times, which lets 32 bits cover 119 hours.
 const TICK_US: u64 = 100;
 
@@ -24,6 +26,17 @@ impl FrameDigest {
     pub fn new(audio: Option<&Audio>) -> Self {
         Self(audio.map_or(NO_AUDIO, compute_digest))
     }
+}
+
+/// What the RTP timestamp of a gateway's packet shows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct PacketTransit {
+    /// The packet left the gateway at least this long before the fastest one would have had to.
+    pub hold: Duration,
+    /// The gateway sent no audio in the 60 ms before this packet's.
+    pub starts_talkspurt: bool,
+    /// If not zero, the gateway sent nothing, not even silence, for up to this long before it.
+    pub sender_gap: Duration,
 }
 
 /// How the call reaches the platform.
@@ -93,6 +106,10 @@ pub struct CallObservation {
     has_pending_packet_loss: bool,
     /// The arrival time and `uncertainty_us` announced for the next agent frame.
     pending_uncertainty: Option<(Timestamp, u32)>,
+    /// The arrival time and transit announced for the next agent frame.
+    pending_transit: Option<(Timestamp, PacketTransit)>,
+    /// The periods in which the gateway may not have been sending. Empty without RTP timestamps.
+    sender_gaps: Vec<Range<Timestamp>>,
     /// The caller frames that can have been delivered late, and by how much, in order.
     delivery_uncertainties: Vec<(u32, Duration)>,
 }
@@ -125,6 +142,11 @@ pub(crate) struct HeardRun {
     /// How long before `first_arrival` and `last_arrival` those frames can have arrived.
     first_uncertainty_us: u32,
     last_uncertainty_us: u32,
+    /// [`PacketTransit::hold`] of the first and the last frame. All frames are held, or none is.
+    first_hold_us: u32,
+    last_hold_us: u32,
+    /// [`PacketTransit::starts_talkspurt`], where the transit was recorded.
+    pub(crate) starts_talkspurt: bool,
     pub(crate) follows_packet_loss: bool,
 }
 
@@ -164,6 +186,8 @@ impl CallObservation {
             is_ended_by_run: false,
             has_pending_packet_loss: false,
             pending_uncertainty: None,
+            pending_transit: None,
+            sender_gaps: Vec::new(),
             delivery_uncertainties: Vec::new(),
         }
     }
@@ -205,6 +229,14 @@ impl CallObservation {
     pub fn record_arrival_uncertainty(&mut self, arrived_at: Timestamp, uncertainty: Duration) {
         let uncertainty_us = uncertainty.as_micros().try_into().unwrap_or(u32::MAX);
         self.pending_uncertainty = Some((arrived_at, uncertainty_us));
+    }
+
+    /// Records the transit of a packet. It applies to the next agent frame, if its time is `arrived_at`.
+    pub fn record_packet_transit(&mut self, arrived_at: Timestamp, transit: PacketTransit) {
+        self.pending_transit = Some((arrived_at, transit));
+        if !transit.sender_gap.is_zero() {
+            (self.sender_gaps).push(arrived_at - transit.sender_gap - transit.hold..arrived_at);
+        }
     }
 
     /// Records that the first `frame_count` frames are acknowledged.
@@ -324,14 +356,22 @@ impl CallObservation {
             Some((time, uncertainty_us)) if time == arrived_at => uncertainty_us,
             _ => 0,
         };
+        let transit = match self.pending_transit.take() {
+            Some((time, transit)) if time == arrived_at => transit,
+            _ => PacketTransit::default(),
+        };
+        let hold_us = transit.hold.as_micros().try_into().unwrap_or(u32::MAX);
         if let Some(run) = self.heard_runs.last_mut()
             && run.is_continued_by(frame)
+            && run.is_held() == (hold_us > 0)
+            && !transit.starts_talkspurt
             && envelope == run.get_next_envelope()
             && arrived_at - run.last_arrival <= MAX_FRAME_INTERVAL
         {
             run.frame_count += 1;
             run.last_arrival = arrived_at;
             run.last_uncertainty_us = uncertainty_us;
+            run.last_hold_us = hold_us;
             return;
         }
         self.heard_runs.push(HeardRun {
@@ -342,6 +382,9 @@ impl CallObservation {
             last_arrival: arrived_at,
             first_uncertainty_us: uncertainty_us,
             last_uncertainty_us: uncertainty_us,
+            first_hold_us: hold_us,
+            last_hold_us: hold_us,
+            starts_talkspurt: transit.starts_talkspurt,
             follows_packet_loss,
         });
     }
@@ -383,6 +426,12 @@ impl CallObservation {
     /// Returns the gateways to which `frame` and its copy were sent.
     pub(crate) fn find_gateways(&self, frame: u32) -> [Option<SocketAddr>; 2] {
         [self.find_gateway(frame), self.find_redundant_gateway(frame)]
+    }
+
+    /// Returns whether RTP timestamps show that the gateway kept sending during `period`.
+    pub(crate) fn has_gateway_sent_throughout(&self, period: Range<Timestamp>) -> bool {
+        let overlaps = |gap: &Range<Timestamp>| gap.start <= period.end && period.start <= gap.end;
+        !self.sender_gaps.is_empty() && !self.sender_gaps.iter().any(overlaps)
     }
 
     pub(crate) fn is_unconfirmed(&self, frame: u32) -> bool {
@@ -435,6 +484,20 @@ impl CallObservation {
 }
 
 impl HeardRun {
+    pub(crate) fn is_held(&self) -> bool {
+        self.first_hold_us > 0
+    }
+
+    /// Returns the latest time at which the first frame would have arrived, had nothing held it.
+    pub(crate) fn get_first_departure(&self) -> Timestamp {
+        self.first_arrival - Duration::from_micros(self.first_hold_us.into())
+    }
+
+    /// The same for the last frame.
+    pub(crate) fn get_last_departure(&self) -> Timestamp {
+        self.last_arrival - Duration::from_micros(self.last_hold_us.into())
+    }
+
     pub(crate) fn get_min_first_arrival(&self) -> Timestamp {
         self.first_arrival - Duration::from_micros(self.first_uncertainty_us.into())
     }

@@ -1,5 +1,7 @@
 //! A node's skewed clocks. True time is a [`Timestamp`] that starts at zero.
 
+use std::time::Duration;
+
 use kiln_protocol::Timestamp;
 use rand::Rng;
 
@@ -15,10 +17,10 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    /// Draws an origin. A skewed clock also runs up to 2% fast or slow, with a wrong wall time.
-    pub(crate) fn new(rng: &mut impl Rng, is_skewed: bool) -> Self {
+    /// Draws an origin from a range of `spread`. A skewed clock also runs up to 2% fast or slow, with a wrong wall time.
+    pub(crate) fn new(rng: &mut impl Rng, spread: Duration, is_skewed: bool) -> Self {
         let mut clock = Self {
-            origin_us: rng.random_range(1_000_000..100_000_000_000),
+            origin_us: rng.random_range(1_000_000..1_000_000 + spread.as_micros() as u64),
             rate: 1.0,
             unix_offset_ms: 0,
         };

@@ -66,6 +66,8 @@ impl<'a> Environment<'a> {
             snapshots: VecDeque::new(),
             is_damaged: false,
         };
+        let mut gateway_deaths = kiln_check::FaultHistory::default();
+        gateway_deaths.has_carrier_network = scenario.workload.carrier_network.is_some();
         Self {
             scenario,
             true_time: Timestamp::ZERO,
@@ -75,8 +77,8 @@ impl<'a> Environment<'a> {
             archive: Archive::in_memory(),
             ledger: Vec::new(),
             finished_calls: Vec::new(),
-            carrier_network: CarrierNetwork::default(),
-            gateway_deaths: Default::default(),
+            carrier_network: CarrierNetwork::new(scenario),
+            gateway_deaths,
             outcome: Outcome::new(scenario.seed, scenario.class),
             events: BinaryHeap::new(),
             untriggered_faults: (0..scenario.faults.len()).collect(),

@@ -96,7 +96,8 @@ impl World<'_> {
         let node = &mut self.nodes[kind.index()];
         match action {
             Action::PowerLoss => {
-                node.clock = Clock::new(&mut self.environment.rng, kind.has_skewed_clock())
+                let spread = self.environment.scenario.clock_spread;
+                node.clock = Clock::new(&mut self.environment.rng, spread, kind.has_skewed_clock())
             }
             Action::ClockStep => node.clock.step_wall_clock(&mut self.environment.rng),
             Action::Drain => node.is_draining = node.process.is_some(),

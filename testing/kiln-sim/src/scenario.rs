@@ -4,6 +4,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use kiln_bench::Workload;
+use kiln_bench::interruptions::Interruptions;
+use kiln_bench::workload::CarrierNetwork;
 use kiln_log::ReplicaSettings;
 use kiln_models::{LogNormal, Profile};
 use rand::{Rng, SeedableRng};
@@ -66,7 +68,11 @@ pub struct Scenario {
     pub reinvite_delay_probability: f64,
     /// The probability that the carrier rejects a re-INVITE.
     pub reinvite_rejection_probability: f64,
-    /// The callers, their lines and the claims system.
+    /// The short pauses of each node of the cluster, which continue after the faults.
+    pub random_pauses: Option<Interruptions>,
+    /// Each clock's origin is drawn from a range of this length.
+    pub clock_spread: Duration,
+    /// The callers, their lines, the carrier's network and the claims system.
     pub workload: Workload,
     /// The simulated models.
     pub profile: Arc<Profile>,
@@ -103,6 +109,8 @@ impl Scenario {
             has_redundant_media: false,
             reinvite_delay_probability: 0.0,
             reinvite_rejection_probability: 0.0,
+            random_pauses: None,
+            clock_spread: Duration::from_secs(99_999),
             workload,
             profile: Arc::new(profile),
             replica_settings: ReplicaSettings::default(),
@@ -120,6 +128,28 @@ impl Scenario {
             call_count: 8,
             ..Self::draw_scenario(seed, true)
         }
+    }
+
+    /// Adds the noise of virtual machines: short pauses, clocks with nearly equal values, and
+    /// delay spikes between a SIP carrier and the gateways. Twilio's audio has no timestamps by
+    /// which the checker could tell such a delay from a violation.
+    pub fn add_machine_noise(mut self) -> Self {
+        let mut rng = SimulationRng::seed_from_u64(self.seed.rotate_left(32));
+        let mut draw_interruptions = |max_share: f64, max_ms: f64| {
+            rng.random_bool(0.75).then(|| Interruptions {
+                share: rng.random_range(0.0..max_share),
+                min_ms: 30.0,
+                max_ms: rng.random_range(100.0..max_ms),
+            })
+        };
+        self.random_pauses = draw_interruptions(0.06, 300.0);
+        self.clock_spread = Duration::from_secs(3);
+        self.workload.carrier_network = (self.protocol == Protocol::Sip).then(|| CarrierNetwork {
+            delay_ms: 1.0,
+            uplink_spikes: draw_interruptions(0.05, 300.0),
+            downlink_spikes: draw_interruptions(0.2, 900.0),
+        });
+        self
     }
 
     fn draw_scenario(seed: u64, has_gateway_stress: bool) -> Self {

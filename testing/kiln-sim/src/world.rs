@@ -1,5 +1,6 @@
 //! The event loop of a simulation.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use kiln_check::GatewayFaultKind;
@@ -27,6 +28,8 @@ pub(crate) struct Node {
     wake_at: Timestamp,
     /// A starved node does not run before this true time.
     runnable_at: Timestamp,
+    /// The current or next random pause, in true time since the start.
+    next_pause: Range<Duration>,
 }
 
 pub(crate) struct World<'a> {
@@ -43,13 +46,18 @@ impl<'a> World<'a> {
         while environment.fire_trigger(Trigger::Start) {}
         let create_node = |kind| {
             environment.schedule_event(Timestamp::ZERO, Event::Wake(kind));
-            let clock = Clock::new(&mut environment.rng, kind.has_skewed_clock());
+            let clock = Clock::new(
+                &mut environment.rng,
+                scenario.clock_spread,
+                kind.has_skewed_clock(),
+            );
             Node {
                 process: None,
                 clock,
                 is_draining: false,
                 wake_at: Timestamp::ZERO,
                 runnable_at: Timestamp::ZERO,
+                next_pause: Duration::ZERO..Duration::ZERO,
             }
         };
         let nodes = NodeKind::list_all().map(create_node).collect();
@@ -134,6 +142,21 @@ impl<'a> World<'a> {
             || environment.faults.has_fault(kind, Action::Pause)
         {
             return;
+        }
+        if let Some(pauses) = environment
+            .scenario
+            .random_pauses
+            .filter(|_| kind.zone().is_some())
+        {
+            let time = environment.get_elapsed_time();
+            while node.next_pause.end <= time {
+                node.next_pause = pauses.draw_after(node.next_pause.end, &mut environment.rng);
+            }
+            if node.next_pause.contains(&time) {
+                node.runnable_at = Timestamp::ZERO + node.next_pause.end;
+                environment.outcome.coverage.add_count("random_pauses", 1);
+                return self.schedule_wake(kind, true_time);
+            }
         }
         if environment.faults.has_fault(kind, Action::Starve) {
             node.runnable_at = true_time

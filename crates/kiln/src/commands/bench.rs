@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use kiln_bench::host::{HostMeasurements, MonitorOptions, monitor_host};
 use kiln_bench::report::{Measurements, Report};
 use kiln_bench::run::{RunOptions, run_benchmark};
 
@@ -18,11 +19,13 @@ pub(crate) struct Arguments {
     /// Writes the raw measurements, for --merge
     #[arg(long, value_name = "FILE")]
     measurements: Option<PathBuf>,
-    /// Plays nothing, and reports on the measurements of several shards or seeds
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["RunOptions", "measurements"])]
+    /// Plays nothing, and reports on the measurements of several shards, monitors or seeds
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["RunOptions", "MonitorOptions", "measurements"])]
     merge: Vec<PathBuf>,
     #[command(flatten)]
     options: RunOptions,
+    #[command(flatten)]
+    monitor_options: MonitorOptions,
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
@@ -37,7 +40,15 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         .chain(&arguments.measurements)
         .try_for_each(|path| check_writable(path))?;
 
-    let parts = if arguments.merge.is_empty() {
+    if let (Some(host), Some(path)) = (&arguments.monitor_options.monitor, &arguments.measurements)
+    {
+        let measurements = monitor_host(host, &arguments.options, &arguments.monitor_options)?;
+        write_file(path, serde_json::to_string(&measurements)?)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+
+    let (mut parts, mut hosts) = (Vec::new(), Vec::new());
+    if arguments.merge.is_empty() {
         let save_measurements = |measurements: &Measurements| match &arguments.measurements {
             Some(path) => write_file(path, serde_json::to_string(measurements)?),
             None => Ok(()),
@@ -55,16 +66,13 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             );
             return Ok(ExitCode::from(measurements.get_verdict() as u8));
         }
-        vec![measurements]
-    } else {
-        arguments
-            .merge
-            .iter()
-            .map(|path| read_measurements(path))
-            .collect::<Result<_>>()?
-    };
+        parts.push(measurements);
+    }
+    for path in &arguments.merge {
+        read_measurements(path, &mut parts, &mut hosts)?;
+    }
 
-    let report = Report::new(parts)?;
+    let report = Report::with_hosts(parts, hosts)?;
     if let Some(path) = &arguments.report {
         write_file(path, serde_json::to_string_pretty(&report.to_json())?)?;
     }
@@ -90,8 +98,19 @@ fn write_file(path: &Path, json: String) -> Result<()> {
     std::fs::write(path, json + "\n").with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn read_measurements(path: &Path) -> Result<Measurements> {
+/// Appends the file at `path` to `parts` if a generator wrote it, or to `hosts` if a monitor did.
+fn read_measurements(
+    path: &Path,
+    parts: &mut Vec<Measurements>,
+    hosts: &mut Vec<HostMeasurements>,
+) -> Result<()> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&bytes)
-        .with_context(|| format!("{} was not written by --measurements", path.display()))
+    match serde_json::from_slice(&bytes) {
+        Ok(host) => hosts.push(host),
+        Err(_) => parts
+            .push(serde_json::from_slice(&bytes).with_context(|| {
+                format!("{} was not written by --measurements", path.display())
+            })?),
+    }
+    Ok(())
 }

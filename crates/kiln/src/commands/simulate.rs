@@ -23,6 +23,9 @@ pub(crate) struct Arguments {
     /// Give every seed a carrier, more calls and more gateway faults
     #[arg(long)]
     stress_gateways: bool,
+    /// Add short random pauses of every node, and delay spikes between a SIP carrier and the gateways
+    #[arg(long)]
+    noisy_machines: bool,
     /// Start no further seed after a failure
     #[arg(long)]
     fail_fast: bool,
@@ -37,6 +40,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         first_seed,
         threads,
         stress_gateways,
+        noisy_machines,
         fail_fast,
         trace,
     } = arguments;
@@ -50,6 +54,10 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         .map(match stress_gateways {
             true => Scenario::with_gateway_stress,
             false => Scenario::from_seed,
+        })
+        .map(|scenario| match noisy_machines {
+            true => scenario.add_machine_noise(),
+            false => scenario,
         });
 
     let progress = ProgressBar::new(seeds.get());

@@ -23,7 +23,7 @@ use crate::speech::{TurnKind, Utterance, Word};
 use crate::timeline::{CallEvent, EndReason, Timeline};
 
 /// Agent frames further apart than this have over 60 ms of silence between them.
-const MAX_FRAME_SPACING: Duration = Duration::from_millis(80);
+pub(crate) const MAX_FRAME_SPACING: Duration = Duration::from_millis(80);
 const NOISE_BURST_DURATION: Duration = Duration::from_millis(200);
 /// Limit on the response delay after "are you still there?", which a longer one would provoke again.
 const MAX_PROMPTED_DELAY: Duration = Duration::from_secs(1);

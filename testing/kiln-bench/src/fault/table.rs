@@ -1,5 +1,9 @@
 //! The `[[fault]]` table of a workload.
 
+use std::ops::Range;
+use std::time::Duration;
+
+use kiln_check::GatewayFaultKind;
 use kiln_cluster::NodeKind;
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
@@ -75,6 +79,20 @@ pub enum FaultScope {
     Cluster,
 }
 
+impl FaultAction {
+    /// Returns what the history check must know if a gateway is among the targets.
+    pub(crate) fn get_gateway_fault_kind(self) -> Option<GatewayFaultKind> {
+        match self {
+            Self::Kill | Self::WipeDisk | Self::RollbackDisk => Some(GatewayFaultKind::Kill),
+            Self::Pause => Some(GatewayFaultKind::Pause),
+            Self::Partition | Self::PartitionOutbound | Self::PartitionCarrier => {
+                Some(GatewayFaultKind::Partition)
+            }
+            _ => None,
+        }
+    }
+}
+
 impl FaultRole {
     /// Returns whether a node of `kind` has this role.
     pub fn includes_kind(self, kind: NodeKind) -> bool {
@@ -101,6 +119,12 @@ impl FaultRole {
 }
 
 impl Fault {
+    /// Returns when the fault starts and ends, with its times multiplied by `duration_scale`.
+    pub(crate) fn get_interval(&self, duration_scale: f64) -> Range<Duration> {
+        let scale = |seconds: f64| Duration::from_secs_f64(seconds * duration_scale);
+        scale(self.at_s)..scale(self.at_s + self.duration_s)
+    }
+
     /// Checks the combination of keys. The error is the key and the cause.
     pub fn validate(&self) -> Result<(), (&'static str, &'static str)> {
         let is_trunk = self.role == FaultRole::Trunk;

@@ -27,7 +27,7 @@ use crate::workload::Workload;
 /// Calls whose sessions are prefetched together, so that their cache misses overlap.
 const BATCH_SIZE: usize = 16;
 /// After the last phase, a caller who has approved waits this long for the result, so every approval is judged.
-const PAYOUT_RESULT_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const PAYOUT_RESULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// One of `count` equal shares of a workload's callers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

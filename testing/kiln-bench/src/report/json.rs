@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 
 use super::measurements::Totals;
-use super::merged::{Report, RunTotals, divide_counts};
+use super::merged::{Report, divide_counts};
+use super::run::RunTotals;
 use crate::histogram::LatencyHistogram;
 use crate::metrics::{Merge, Metrics, TurnMetrics, WINDOW};
 
@@ -81,7 +82,57 @@ impl Report {
         report["by_caller_type"] = describe_split(&callers.by_caller_type);
         report["by_trunk"] = describe_split(&callers.by_trunk);
         report["by_tool_use"] = describe_split(&callers.by_tool_use);
+        report["stop_to_silence_ms"] = describe_latency(&self.totals.stop_to_silence);
+        report["turn_phases_ms"] = self.totals.turn_phases.describe_groups();
+        report["host_usage"] = self.describe_usage();
+        report["recovery"] = self.describe_recoveries();
+        report["stutter_floor"] = self.describe_stutter_floor();
+        report["moved_calls"] = self.describe_moves();
+        report["log_bytes_per_call_second"] = self.describe_log_bytes();
+        report["all_generators"] = self.describe_all_generators();
         report["runs"] = self.runs.iter().map(describe_run).collect();
+        report
+    }
+
+    fn describe_moves(&self) -> Value {
+        let get_count = |counts: &BTreeMap<String, u64>, key| counts.get(key).copied().unwrap_or(0);
+        let mut moves = json!(self.totals.moved_calls);
+        moves["rate"] = json!(divide_counts(
+            get_count(&self.totals.moved_calls, "count"),
+            get_count(&self.totals.checked, "calls")
+        ));
+        moves
+    }
+
+    fn describe_log_bytes(&self) -> Value {
+        let divide_counter = |name| {
+            let byte_count = *self.totals.cluster.counters.get("log")?.get(name)?;
+            Some(byte_count as f64 / self.totals.callers.calls.connected_s)
+        };
+        json!({
+            "journal": divide_counter("log_journal_bytes"),
+            "checkpoints": divide_counter("log_checkpoint_bytes"),
+        })
+    }
+
+    /// Describes the callers of every generator, if the other figures leave some out.
+    fn describe_all_generators(&self) -> Value {
+        let excluded: Vec<_> =
+            (self.runs.iter().flat_map(|run| &run.excluded_generators)).collect();
+        if excluded.is_empty() {
+            return Value::Null;
+        }
+        let mut totals = Totals::default();
+        self.runs
+            .iter()
+            .for_each(|run| totals.merge(&run.all_totals));
+        let mut report = describe_callers(&totals.callers, self.get_measured_s());
+        report["voice_to_voice_fault_ms"] =
+            describe_latency(&totals.callers.fault_turns.voice_to_voice);
+        report["excluded"] = json!(excluded);
+        report["payouts"] = json!(totals.payouts);
+        report["excused"] = json!(totals.excused);
+        report["violations"] = json!(totals.violations);
         report
     }
 
@@ -190,6 +241,7 @@ fn describe_run(run: &RunTotals) -> Value {
         "violations": run.totals.violations.values().sum::<u64>(),
         "voice_to_voice_series": latency_series.collect::<Value>(),
         "usage_series": run.series,
+        "packet_deficits": run.packet_deficits,
     })
 }
 

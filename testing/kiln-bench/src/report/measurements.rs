@@ -1,19 +1,23 @@
 //! The raw results of one machine's share of a run.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use anyhow::Result;
-use kiln_check::{AnonymousRequests, Violation, Violations};
-use kiln_protocol::CallId;
+use kiln_check::{AnonymousRequests, Findings, Violation, Violations};
+use kiln_protocol::{CallId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::phases::PhaseTable;
 use crate::generator::Shard;
 use crate::histogram::LatencyHistogram;
+use crate::host::HostMeasurements;
 use crate::metrics::{Merge, Metrics, define_mergeable};
+use crate::schedule::{Period, Schedule};
 use crate::target::TransportKind;
 
 const MAX_EXAMPLES_PER_KEY: usize = 5;
-/// A run whose generator is later than this at p99 is invalid.
+/// A generator that is later than this at p99 is invalid.
 const MAX_LATENESS_MS: f64 = 20.0;
 
 /// The overall result of a benchmark.
@@ -40,6 +44,16 @@ pub struct Measurements {
     pub(crate) unpaid_examples: Vec<String>,
     /// `None` unless the ledger was checked.
     pub(crate) anonymous_requests: Option<AnonymousRequests>,
+    /// What the generator's machine dropped before it left. Like lateness, it makes only the generator invalid.
+    pub(crate) packet_drops: Vec<String>,
+    /// The RTP and RTCP packets sent, by the gateway's host.
+    pub(crate) sent_packets: BTreeMap<IpAddr, u64>,
+    /// See [`Findings::unreceived_frames`].
+    pub(crate) unreceived_frames: BTreeMap<IpAddr, u64>,
+    /// By the index of a workload's fault, the hosts that must apply it.
+    pub(crate) host_faults: BTreeMap<usize, BTreeSet<String>>,
+    /// The machine of a local cluster.
+    pub(crate) local_host: Option<HostMeasurements>,
     /// Reasons why the run is invalid.
     pub(crate) problems: Vec<String>,
 }
@@ -88,6 +102,10 @@ define_mergeable! {
         pub faults_declared: u64,
         /// The length of each thread's random pauses.
         pub random_pauses: LatencyHistogram,
+        /// Steady turns.
+        pub turn_phases: PhaseTable,
+        pub stop_to_silence: LatencyHistogram,
+        pub moved_calls: BTreeMap<String, u64>,
         pub examples: Examples,
     }
 
@@ -123,13 +141,18 @@ impl Measurements {
             violation_examples: Vec::new(),
             unpaid_examples: Vec::new(),
             anonymous_requests: None,
+            packet_drops: Vec::new(),
+            sent_packets: BTreeMap::new(),
+            unreceived_frames: BTreeMap::new(),
+            host_faults: BTreeMap::new(),
+            local_host: None,
             problems: Vec::new(),
         }
     }
 
     /// Returns whether these are one machine's share of a larger run.
     pub fn is_partial(&self) -> bool {
-        self.shard.count > 1
+        self.shard.count > 1 || !self.host_faults.is_empty()
     }
 
     /// Returns the result of this share alone.
@@ -139,9 +162,6 @@ impl Measurements {
 
     /// Lists the reasons why this share is invalid.
     pub fn list_problems(&self) -> Vec<String> {
-        let lateness = self.get_excessive_lateness_ms().map(|lateness_ms| {
-            format!("generator {} was {lateness_ms} ms late at p99 (limit {MAX_LATENESS_MS} ms); it needs more CPU or --threads", self.shard.index)
-        });
         let inconclusive = (self.totals.excused.iter())
             .filter(|(key, _)| key.starts_with("inconclusive_"))
             .map(|(key, count)| {
@@ -153,15 +173,45 @@ impl Measurements {
         self.problems
             .iter()
             .cloned()
-            .chain(lateness)
+            .chain(self.list_generator_problems())
             .chain(inconclusive)
             .collect()
     }
 
-    /// Returns the generator's p99 lateness if that makes the run invalid.
-    fn get_excessive_lateness_ms(&self) -> Option<f64> {
-        let lateness_ms = self.totals.callers.generator_lateness.get_quantile_ms(0.99);
-        lateness_ms.filter(|lateness_ms| *lateness_ms > MAX_LATENESS_MS)
+    /// Lists the reasons why the generator itself is invalid: its lateness and its dropped packets.
+    pub(super) fn list_generator_problems(&self) -> Vec<String> {
+        let lateness = (self.totals.callers.generator_lateness.get_quantile_ms(0.99))
+            .filter(|lateness_ms| *lateness_ms > MAX_LATENESS_MS)
+            .map(|lateness_ms| {
+                format!("was {lateness_ms} ms late at p99 (limit {MAX_LATENESS_MS} ms); it needs more CPU or --threads")
+            });
+        (lateness.iter().chain(&self.packet_drops))
+            .map(|problem| format!("generator {} {problem}", self.shard.index))
+            .collect()
+    }
+
+    /// Adds what the history check measured in a run that began at `start`.
+    pub(crate) fn add_findings(
+        &mut self,
+        findings: &Findings,
+        start: Timestamp,
+        schedule: &Schedule,
+    ) -> Result<()> {
+        for turn in &findings.timings.turns {
+            let end_time = Timestamp::from_micros(turn.end_time_us) - start;
+            let heard_time = end_time + std::time::Duration::from_millis(turn.heard_ms as u64);
+            if end_time <= schedule.get_end()
+                && schedule.get_interval_period(end_time, heard_time) == Period::Steady
+            {
+                self.totals.turn_phases.record_turn(turn);
+            }
+        }
+        for duration in &findings.timings.stops_to_silence {
+            self.totals.stop_to_silence.record_rounded(*duration);
+        }
+        self.totals.moved_calls = convert_counts(&findings.moved_calls)?;
+        self.unreceived_frames = findings.unreceived_frames.clone();
+        Ok(())
     }
 
     /// Adds the verdict of the history check.

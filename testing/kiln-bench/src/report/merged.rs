@@ -1,12 +1,12 @@
 //! Merges shards and runs, and judges the result.
 
-use anyhow::{Context, Result, ensure};
-use kiln_check::{AnonymousRequests, Violation, Violations};
+use anyhow::{Context, Result};
+use kiln_check::Violation;
 
-use super::measurements::{
-    Measurements, RunDescription, Totals, UsageSample, Verdict, judge_totals,
-};
+use super::measurements::{Measurements, RunDescription, Totals, Verdict, judge_totals};
+use super::run::RunTotals;
 use crate::histogram::LatencyHistogram;
+use crate::host::HostMeasurements;
 use crate::metrics::Merge;
 use crate::target::TransportKind;
 
@@ -14,13 +14,6 @@ use crate::target::TransportKind;
 const MIN_MEAN_REPLY_WORDS: f64 = 14.0;
 /// Some callers hang up in the hold at random, and in a small run one or two of them exceed 2%.
 const MIN_FAILING_UNPAID_COUNT: u64 = 3;
-
-/// The merged shards of one run.
-pub(super) struct RunTotals {
-    pub(super) seed: u64,
-    pub(super) totals: Totals,
-    pub(super) series: Vec<UsageSample>,
-}
 
 /// The figures of one or more runs of the same benchmark. `Display` writes the summary.
 pub struct Report {
@@ -35,7 +28,15 @@ pub struct Report {
 
 impl Report {
     /// Merges the shards of each run, and pools the runs.
-    pub fn new(mut parts: Vec<Measurements>) -> Result<Self> {
+    pub fn new(parts: Vec<Measurements>) -> Result<Self> {
+        Self::with_hosts(parts, Vec::new())
+    }
+
+    /// Like [`Self::new`], with what the runs' hosts measured.
+    pub fn with_hosts(
+        mut parts: Vec<Measurements>,
+        mut hosts: Vec<HostMeasurements>,
+    ) -> Result<Self> {
         let description = parts
             .first()
             .context("there are no measurements")?
@@ -59,60 +60,24 @@ impl Report {
         for shards in parts.chunk_by(|left, right| {
             (left.start_unix_s, left.seed) == (right.start_unix_s, right.seed)
         }) {
-            report.add_run(shards)?;
+            let run_hosts =
+                hosts.extract_if(.., |host| host.start_unix_s == shards[0].start_unix_s);
+            let mut run = RunTotals::new(shards, run_hosts.collect())?;
+            report.totals.merge(&run.totals);
+            report
+                .violation_examples
+                .append(&mut run.violation_examples);
+            report.unpaid_examples.append(&mut run.unpaid_examples);
+            report.problems.append(&mut run.problems);
+            report.runs.push(run);
+        }
+        if let Some(host) = hosts.first() {
+            anyhow::bail!(
+                "no generator's measurements have the --start-at of --monitor {}",
+                host.host
+            );
         }
         Ok(report)
-    }
-
-    fn add_run(&mut self, shards: &[Measurements]) -> Result<()> {
-        let Measurements {
-            seed,
-            shard: first_shard,
-            ..
-        } = shards[0];
-        ensure!(
-            shards
-                .windows(2)
-                .all(|pair| pair[0].shard.index < pair[1].shard.index
-                    && pair[0].shard.count == pair[1].shard.count),
-            "the run with seed {seed} has a repeated shard or unequal shard counts"
-        );
-        if shards.len() != first_shard.count as usize {
-            self.problems.push(format!(
-                "the run with seed {seed} has {} of its {} shards",
-                shards.len(),
-                first_shard.count
-            ));
-        }
-        let mut run = RunTotals {
-            seed,
-            totals: Totals::default(),
-            series: shards[0].series.clone(),
-        };
-        for part in shards {
-            run.totals.merge(&part.totals);
-            self.violation_examples
-                .extend_from_slice(&part.violation_examples);
-            self.unpaid_examples
-                .extend_from_slice(&part.unpaid_examples);
-            self.problems.extend(part.list_problems());
-        }
-        if let Some(violations) = find_unmatched_requests(shards) {
-            run.totals.add_violations(&violations)?;
-            self.violation_examples.extend(violations.examples);
-        }
-        for part in &shards[1..] {
-            run.series
-                .iter_mut()
-                .zip(&part.series)
-                .for_each(|(sample, other)| sample.concurrent_calls += other.concurrent_calls);
-        }
-        if run.totals.callers.calls.admitted == 0 {
-            self.problems.push("no call was admitted".to_owned());
-        }
-        self.totals.merge(&run.totals);
-        self.runs.push(run);
-        Ok(())
     }
 
     /// Returns the overall result.
@@ -205,18 +170,6 @@ impl Report {
             (dropped_count > 0).then(|| format!("{dropped_count} admitted calls were dropped"));
         failures.chain(short_replies).chain(dropped_calls).collect()
     }
-}
-
-/// Returns the violations for claims requests that belong to no shard's call, or `None` if a shard
-/// is missing or did not check the ledger, which makes the run invalid.
-fn find_unmatched_requests(shards: &[Measurements]) -> Option<Violations> {
-    let mut requests = AnonymousRequests::default();
-    for index in 0..shards[0].shard.count as usize {
-        requests.merge(shards.get(index)?.anonymous_requests.clone()?);
-    }
-    let mut violations = Violations::default();
-    requests.report_unmatched(&mut violations);
-    Some(violations)
 }
 
 /// Returns NaN, which JSON writes as `null`, if there is nothing to divide.

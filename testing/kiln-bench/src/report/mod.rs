@@ -1,9 +1,13 @@
 //! The benchmark report: merged measurements, as JSON and as a readable summary.
 
+mod hosts;
 mod json;
 mod measurements;
 mod merged;
+mod phases;
+mod run;
 mod summary;
+mod tables;
 #[cfg(test)]
 mod tests;
 

@@ -6,13 +6,15 @@ use serde_json::Value;
 
 use super::measurements::Verdict;
 use super::merged::Report;
+use super::tables::write_tables;
 
-const LATENCY_ROWS: [(&str, &str); 14] = [
+const LATENCY_ROWS: [(&str, &str); 15] = [
     ("Voice-to-voice", "voice_to_voice_ms"),
     ("  of free speech", "voice_to_voice_free_speech_ms"),
     ("  in fault windows", "voice_to_voice_fault_ms"),
     ("Answer on tool turns", "answer_ms"),
     ("Barge-in to silence", "barge_in_silence_ms"),
+    ("Stop to silence", "stop_to_silence_ms"),
     ("Dead air", "dead_air_ms"),
     ("  at a failover", "failover_dead_air_ms"),
     ("    after the fault", "dead_air_after_fault_ms"),
@@ -40,6 +42,7 @@ impl Display for Report {
             seeds.join(", ")
         )?;
         write_latencies(formatter, &json)?;
+        write_tables(formatter, &json)?;
         write_figures(formatter, &json)?;
         self.write_findings(formatter)
     }
@@ -121,6 +124,10 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
             "mean_concurrent",
         ],
     )?;
+    if json["stutter_floor"]["senders"] != 0 {
+        write_row("Stutter floor ", &json["stutter_floor"], &[])?;
+    }
+    write_row("Moved calls", &json["moved_calls"], &[])?;
     write_row("Payouts", &json["payouts"], &[])?;
     write_row(
         "Speculation",
@@ -142,6 +149,7 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
         &json["cpu_cores"],
         &["controller", "gateway", "log", "worker", "generator"],
     )?;
+    write_row("Log B/call-s", &json["log_bytes_per_call_second"], &[])?;
     write_row("Peak MiB", &json["peak_memory_mib"], &[])?;
     if json["faults"]["scheduled"] != 0 {
         write_row(
@@ -149,6 +157,17 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
             &json["faults"],
             &["scheduled", "applied", "declared"],
         )?;
+    }
+    let all = &json["all_generators"];
+    if let Some(excluded) = all["excluded"].as_array() {
+        let label = format!(
+            "With the {} invalid generators, which the other figures leave out: ",
+            excluded.len()
+        );
+        write_row(&label, &all["voice_to_voice_ms"], &["p50", "p90", "p99"])?;
+        write_row("", &all["turns"], &turn_keys)?;
+        write_row("", &all["calls"], &["admitted", "refused", "dropped"])?;
+        write_row("", &all["violations"], &[])?;
     }
     let mut excused = json["excused"].as_object().cloned().unwrap_or_default();
     excused.retain(|_, count| *count != 0);

@@ -5,6 +5,7 @@ use kiln_check::ViolationKey;
 use super::measurements::Totals;
 use super::*;
 use crate::Shard;
+use crate::host::{HostMeasurements, PacketArrivals};
 
 /// Builds one shard of two, with 100 turns of `latency_ms`, as read back from its file.
 fn build_part(seed: u64, index: u32, latency_ms: u64) -> Measurements {
@@ -289,4 +290,120 @@ fn result_line_names_the_cause_of_a_failure() {
         let summary = report.to_string();
         assert!(summary.contains(expected), "{summary}");
     }
+}
+
+/// Builds a run of five generators. The first `late_count` are late, and the first has a violation of `key`.
+fn build_late_report(late_count: u32, key: ViolationKey) -> Report {
+    let build_shard = |index| {
+        let mut part = build_part(1, index, if index < late_count { 900 } else { 500 });
+        (part.shard.count, part.totals.callers.calls.connected_s) = (5, 180.0);
+        let lateness = Duration::from_millis(if index < late_count { 21 } else { 19 });
+        part.totals.callers.generator_lateness.record(lateness);
+        (part.totals.violations).insert(key.to_string(), u64::from(index == 0));
+        part
+    };
+    Report::new((0..5).map(build_shard).collect()).unwrap()
+}
+
+#[test]
+fn late_generator_is_reported_apart_if_80_percent_are_punctual() {
+    let report = build_late_report(1, ViolationKey::TalkOvers);
+    let json = report.to_json();
+    assert_eq!(report.get_verdict(), Verdict::Passed);
+    assert_eq!(json["voice_to_voice_ms"]["count"], 400);
+    assert_eq!(json["calls"]["mean_concurrent"], 10.0);
+    assert_eq!(json["all_generators"]["voice_to_voice_ms"]["count"], 500);
+    assert_eq!(json["all_generators"]["violations"]["talk_overs"], 1);
+
+    let json = build_late_report(2, ViolationKey::TalkOvers).to_json();
+    assert_eq!(json["valid"], false);
+    assert_eq!(json["violations"]["talk_overs"], 1);
+}
+
+#[test]
+fn violation_counts_on_a_punctual_generator_and_a_wrong_payout_on_any() {
+    for (late_count, key) in [
+        (0, ViolationKey::TalkOvers),
+        (1, ViolationKey::ActionsUncommitted),
+        (1, ViolationKey::ActionsDuplicated),
+    ] {
+        let verdict = build_late_report(late_count, key).get_verdict();
+        assert_eq!(verdict, Verdict::Violated, "{key}");
+    }
+}
+
+#[test]
+fn lost_frames_are_the_networks_only_if_as_many_packets_never_reached_the_host() {
+    let address = [192, 0, 2, 1].into();
+    // Each of two generators sent 500 packets, and lacks 3 frames that the gateway blames on the network and 1 other.
+    for (arrival_count, expected_count) in [(Some(994), 2), (Some(995), 8), (None, 8)] {
+        let parts = [0, 1].map(|index| {
+            let mut part = build_part(1, index, 500);
+            part.totals.violations.insert("frames_lost".to_owned(), 4);
+            part.sent_packets.insert(address, 500);
+            part.unreceived_frames.insert(address, 3);
+            part
+        });
+        let host = HostMeasurements {
+            packet_arrivals: arrival_count.map(|packet_count| PacketArrivals {
+                address,
+                packet_count,
+            }),
+            ..HostMeasurements::default()
+        };
+        let json = Report::with_hosts(parts.into(), vec![host])
+            .unwrap()
+            .to_json();
+        assert_eq!(json["violations"]["frames_lost"], expected_count);
+        let excused_count = json["excused"]["frames_lost_in_network"].as_u64();
+        assert_eq!(excused_count.unwrap_or(0), 8 - expected_count);
+    }
+}
+
+#[test]
+fn run_is_invalid_unless_every_host_with_a_target_has_applied_the_fault() {
+    for (applied_faults, expected) in [(vec![0], Verdict::Passed), (vec![], Verdict::Invalid)] {
+        let mut parts = vec![build_part(1, 0, 500), build_part(1, 1, 500)];
+        parts[0]
+            .host_faults
+            .insert(0, ["a".to_owned(), "b".to_owned()].into());
+        let hosts = [("a", vec![0]), ("b", applied_faults)].map(|(name, applied_faults)| {
+            HostMeasurements {
+                host: name.to_owned(),
+                applied_faults,
+                ..HostMeasurements::default()
+            }
+        });
+        assert_eq!(
+            Report::with_hosts(parts, hosts.into())
+                .unwrap()
+                .get_verdict(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn phases_of_the_slowest_turns_are_apart_from_the_typical_ones() {
+    let report = build_report(|part| {
+        for (turn_count, first_audio_ms, wait_end_ms) in [(198, 480, 300), (2, 900, 4700)] {
+            let sent_ms = first_audio_ms.max(wait_end_ms);
+            let turn = kiln_check::TurnPhases {
+                end_time_us: 0,
+                final_transcript_ms: 280,
+                first_words_ms: 360,
+                first_audio_ms,
+                wait_end_ms,
+                sent_ms,
+                heard_ms: sent_ms + 10,
+            };
+            (0..turn_count).for_each(|_| part.totals.turn_phases.record_turn(&turn));
+        }
+    });
+    let phases = &report.to_json()["turn_phases_ms"];
+    let get_figures = |group: &str| {
+        ["heard", "set_by_wait_share"].map(|key| phases[group][key].as_f64().unwrap().round())
+    };
+    assert_eq!(get_figures("typical"), [490.0, 0.0]);
+    assert_eq!(get_figures("slowest_percent"), [4710.0, 1.0]);
 }

@@ -13,6 +13,7 @@ use kiln_protocol::Timestamp;
 use super::dump::{CallHistory, Dumper};
 use super::options::RunOptions;
 use crate::report::Measurements;
+use crate::schedule::Schedule;
 use crate::target::{SETTLE_TIMEOUT, open_log_reader, read_ledger};
 use crate::workload::Workload;
 
@@ -49,11 +50,17 @@ pub(super) struct HistoryCheck<'a> {
 
 impl HistoryCheck<'_> {
     /// Adds the verdict to `measurements`, with a problem for each part of the check that timed out.
-    pub(super) fn check_history(&self, measurements: &mut Measurements) -> Result<()> {
+    pub(super) fn check_history(
+        &self,
+        start: Timestamp,
+        schedule: &Schedule,
+        measurements: &mut Measurements,
+    ) -> Result<()> {
         let checker = self.checker;
         let findings = run_phase("Checking the call logs", checker, || {
             checker.finish(SETTLE_TIMEOUT)
         });
+        measurements.add_findings(&findings, start, schedule)?;
         let mut problems: Vec<_> = findings
             .list_problems()
             .iter()

@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use kiln_check::{ClusterChecker, GatewayFaultKind};
+use kiln_check::ClusterChecker;
 use kiln_cluster::NodeSpec;
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 
-use crate::fault::{CARRIER_NAME, Fault, FaultAction, TestCluster, run_fault, run_random_pauses};
+use crate::fault::{CARRIER_NAME, Fault, TestCluster, run_fault, run_random_pauses};
 use crate::transport::GatewayAddress;
 use crate::{LatencyHistogram, Workload};
 
@@ -29,21 +29,11 @@ impl FaultInjector<'_> {
             duration_s: fault.duration_s * duration_scale,
             ..fault.clone()
         };
-        let gateway_fault_kind = match fault.action {
-            FaultAction::Kill | FaultAction::WipeDisk | FaultAction::RollbackDisk => {
-                Some(GatewayFaultKind::Kill)
-            }
-            FaultAction::Pause => Some(GatewayFaultKind::Pause),
-            FaultAction::Partition
-            | FaultAction::PartitionOutbound
-            | FaultAction::PartitionCarrier => Some(GatewayFaultKind::Partition),
-            _ => None,
-        };
         let handle_start = |targets: &[NodeSpec]| {
             let start = read_clock();
             let end = start + Duration::from_secs_f64(fault.duration_s);
             for gateway in self.gateways {
-                if let Some(kind) = gateway_fault_kind
+                if let Some(kind) = fault.action.get_gateway_fault_kind()
                     && targets.iter().any(|node| node.name == gateway.name)
                 {
                     self.checker

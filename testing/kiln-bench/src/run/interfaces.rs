@@ -26,15 +26,12 @@ impl DropCounts {
     }
 
     /// Describes the drops since `earlier`. RTP has no acknowledgements, so the check takes every
-    /// packet sent as delivered, and a run with such drops is invalid.
+    /// packet sent as delivered, and a generator with such drops is invalid.
     pub fn describe_drops_since(&self, earlier: &Self) -> Vec<String> {
         let describe_drops = |(name, count): (&String, &u64)| {
             let drop_count = count.saturating_sub(*earlier.0.get(name)?);
-            (drop_count > 0).then(|| {
-                format!(
-                    "the generator's interface {name} dropped {drop_count} outgoing packets, which frames_lost may include"
-                )
-            })
+            (drop_count > 0)
+                .then(|| format!("dropped {drop_count} outgoing packets at its interface {name}"))
         };
         self.0.iter().filter_map(describe_drops).collect()
     }
@@ -58,7 +55,10 @@ mod tests {
         });
         let problems = later.describe_drops_since(&earlier);
         assert_eq!(problems.len(), 1);
-        assert!(problems[0].contains("eth0 dropped 7 "), "{problems:?}");
+        assert!(
+            problems[0].contains("7 outgoing packets at its interface eth0"),
+            "{problems:?}"
+        );
         assert!(DropCounts::read().unwrap().0.contains_key("lo"));
     }
 }

@@ -1,5 +1,7 @@
 //! Runs one generator on a thread with real sockets.
 
+use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
@@ -43,6 +45,7 @@ pub(super) struct LoadResult {
     pub metrics: Metrics,
     pub examples: Examples,
     pub histories: Vec<CallHistory>,
+    pub sent_packets: BTreeMap<IpAddr, u64>,
     /// Why the thread stopped before all its calls were released.
     pub problem: Option<String>,
 }
@@ -98,6 +101,7 @@ pub(super) fn generate_load(
                 .expect("no thread panics while it holds the lock") = measure_progress(&generator);
         }
     }
+    result.sent_packets = transport.count_sent_packets();
     result.metrics = generator.get_metrics().clone();
     Ok(result)
 }

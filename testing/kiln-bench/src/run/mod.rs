@@ -10,16 +10,17 @@ mod options;
 mod sampler;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use kiln_check::ClusterChecker;
 use kiln_cluster::{Cluster, LocalOptions};
-use kiln_net::{read_clock, read_unix_ms};
+use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 
 use self::check::{HistoryCheck, build_scan_settings};
@@ -32,6 +33,7 @@ pub use self::options::{FaultWindow, RunOptions};
 use self::sampler::Sampler;
 use crate::fault::{CARRIER_NAME, FaultRole, Proxy, TestCluster};
 use crate::generator::GeneratorSettings;
+use crate::host::{HostMeasurements, HostSampler, list_fault_targets};
 use crate::metrics::Merge;
 use crate::random::derive_seed;
 use crate::report::{Measurements, RunDescription};
@@ -40,8 +42,6 @@ use crate::target::{TransportKind, check_running, find_endpoints, list_gateways,
 use crate::transport::{CarrierPath, Endpoints, GatewayAddress, TwilioApi};
 use crate::workload::Workload;
 
-/// Time for the generator threads to build their callers before the first one dials.
-const START_DELAY: Duration = Duration::from_millis(300);
 /// Covers the wait for `--start-at`, and the calls that outlast the last phase.
 const CARRIER_PATH_MARGIN: Duration = Duration::from_secs(3600);
 
@@ -53,7 +53,7 @@ pub fn run_benchmark(
     options: &RunOptions,
     save_measurements: &dyn Fn(&Measurements) -> Result<()>,
 ) -> Result<Measurements> {
-    let workload = options.load_workload()?;
+    let workload = options.load_workload(options.shard.is_some())?;
     if let Some(directory) = &options.dump {
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -177,12 +177,17 @@ impl<'a> Run<'a> {
             open_log_reader(self.cluster)?,
             build_scan_settings(self.options, self.workload),
         );
+        let is_remote = |gateway: &GatewayAddress| !gateway.address.ip().is_loopback();
+        if self.workload.carrier_network.is_some() || self.all_gateways.iter().any(is_remote) {
+            checker.record_carrier_network();
+        }
         let check = HistoryCheck {
             options: self.options,
             cluster: self.cluster,
             checker: &checker,
         };
         let mut measurements = Measurements::new(self.describe_run());
+        (measurements.seed, measurements.shard) = (self.workload.seed, self.options.get_shard());
         let result =
             self.play_workload(&checker, &mut measurements)
                 .and_then(|(start, histories)| {
@@ -192,7 +197,7 @@ impl<'a> Run<'a> {
                         measurements.shard.index
                     ));
                     save_measurements(&unchecked)?;
-                    check.check_history(&mut measurements)?;
+                    check.check_history(start, &self.schedule, &mut measurements)?;
                     save_measurements(&measurements)?;
                     check.write_dump(start, &histories, &measurements)
                 });
@@ -248,18 +253,22 @@ impl<'a> Run<'a> {
         );
         std::thread::scope(|scope| {
             let generators = self.spawn_generators(scope, &context, &monitor);
-            let result = self.choose_start(measurements).and_then(|start| {
-                context.settings.get_or_init(|| GeneratorSettings {
-                    workload: self.workload.clone(),
-                    schedule: self.schedule.clone(),
-                    scores: self.profile.end_of_turn_score.clone(),
-                    start,
-                    shard: measurements.shard,
-                    number_prefix: measurements.start_unix_s as u16,
+            let result = self
+                .options
+                .choose_start()
+                .and_then(|(start_unix_s, start)| {
+                    measurements.start_unix_s = start_unix_s;
+                    context.settings.get_or_init(|| GeneratorSettings {
+                        workload: self.workload.clone(),
+                        schedule: self.schedule.clone(),
+                        scores: self.profile.end_of_turn_score.clone(),
+                        start,
+                        shard: measurements.shard,
+                        number_prefix: measurements.start_unix_s as u16,
+                    });
+                    self.supervise_run(start, checker, &monitor, measurements)
+                        .map(|()| start)
                 });
-                self.supervise_run(start, checker, &monitor, measurements)
-                    .map(|()| start)
-            });
             context
                 .is_aborted
                 .fetch_or(result.is_err(), Ordering::Relaxed);
@@ -268,6 +277,7 @@ impl<'a> Run<'a> {
                 let load = join_thread(generator)?;
                 measurements.totals.callers.merge(&load.metrics);
                 measurements.totals.examples.merge(&load.examples);
+                Merge::merge(&mut measurements.sent_packets, &load.sent_packets);
                 measurements.problems.extend(load.problem);
                 histories.extend(load.histories);
             }
@@ -310,29 +320,45 @@ impl<'a> Run<'a> {
         generators
     }
 
-    fn choose_start(&self, measurements: &mut Measurements) -> Result<Timestamp> {
-        let unix_time = Duration::from_millis(read_unix_ms());
-        let start_time = self
-            .options
-            .start_at
-            .map_or(unix_time + START_DELAY, |seconds| {
-                Duration::from_secs(seconds.into())
-            });
-        ensure!(
-            start_time >= unix_time,
-            "--start-at passed {:.1?} before the generator was ready",
-            unix_time - start_time
-        );
-        (
-            measurements.seed,
-            measurements.start_unix_s,
-            measurements.shard,
-        ) = (
-            self.workload.seed,
-            start_time.as_secs(),
-            self.options.get_shard(),
-        );
-        Ok(read_clock() + (start_time - unix_time))
+    /// Tells the checker about the faults that others apply, and notes which hosts must apply them.
+    fn record_external_faults(
+        &self,
+        start: Timestamp,
+        checker: &ClusterChecker,
+        measurements: &mut Measurements,
+    ) {
+        let record_fault = |name: &str, interval: &Range<Duration>, kind| {
+            if let Some(gateway) = self
+                .all_gateways
+                .iter()
+                .find(|gateway| gateway.name == name)
+            {
+                let period = start + interval.start..start + interval.end;
+                checker.record_gateway_fault(gateway.address, period, kind);
+            }
+        };
+        for window in &self.options.fault_windows {
+            (window.gateways.iter())
+                .for_each(|(name, kind)| record_fault(name, &window.interval, *kind));
+        }
+        for (index, fault) in self.workload.faults.iter().enumerate() {
+            if self.local_cluster.is_some() || fault.role == FaultRole::Trunk {
+                continue;
+            }
+            let targets = list_fault_targets(self.cluster, fault);
+            if targets.is_empty() {
+                (measurements.problems)
+                    .push(format!("fault {} has no target in the cluster", index + 1));
+            }
+            let hosts = targets.iter().map(|node| node.host.clone()).collect();
+            measurements.host_faults.insert(index, hosts);
+            let interval = fault.get_interval(self.options.duration_scale);
+            if let Some(kind) = fault.action.get_gateway_fault_kind() {
+                targets
+                    .iter()
+                    .for_each(|node| record_fault(&node.name, &interval, kind));
+            }
+        }
     }
 
     /// Samples the cluster, shows progress and applies faults until the last phase and fault end.
@@ -343,18 +369,7 @@ impl<'a> Run<'a> {
         monitor: &Monitor,
         measurements: &mut Measurements,
     ) -> Result<()> {
-        for window in &self.options.fault_windows {
-            let period = start + window.interval.start..start + window.interval.end;
-            for gateway in &self.all_gateways {
-                for (_, kind) in window
-                    .gateways
-                    .iter()
-                    .filter(|(name, _)| *name == gateway.name)
-                {
-                    checker.record_gateway_fault(gateway.address, period.clone(), *kind);
-                }
-            }
-        }
+        self.record_external_faults(start, checker, measurements);
         let is_first_shard = measurements.shard.index == 0;
         let initial_drop_counts = DropCounts::read()?;
         let mut sampler = Sampler::new(
@@ -371,6 +386,15 @@ impl<'a> Run<'a> {
         std::thread::scope(|scope| {
             scope.spawn(|| monitor.show_progress(start, checker));
             let sampling = scope.spawn(|| monitor.sample_run(start, &mut sampler));
+            let host_sampling = self.local_cluster.map(|_| {
+                let sampler = HostSampler {
+                    cluster: self.cluster,
+                    nodes: self.cluster.nodes.iter().collect(),
+                    schedule: &self.schedule,
+                    start,
+                };
+                scope.spawn(move || sampler.sample_run(|deadline| monitor.wait_until(deadline)))
+            });
             let pausing = injector.as_ref().map(|injector| {
                 let end = start + self.schedule.get_end();
                 let is_finished = move || read_clock() >= end || monitor.is_aborted();
@@ -384,19 +408,26 @@ impl<'a> Run<'a> {
                 measurements.totals.faults_scheduled =
                     (self.workload.faults.len() + self.options.fault_windows.len()) as u64;
                 measurements.totals.faults_declared = self.options.fault_windows.len() as u64;
-                measurements.totals.faults_applied =
-                    (self.workload.faults.len() - fault_errors.len()) as u64;
+                measurements.totals.faults_applied = (self.workload.faults.len()
+                    - fault_errors.len()
+                    - measurements.host_faults.len())
+                    as u64;
             }
             measurements.problems.extend(fault_errors);
             match pausing.map(join_thread).transpose() {
                 Ok(lengths) => measurements.totals.random_pauses = lengths.unwrap_or_default(),
                 Err(error) => measurements.problems.push(format!("{error:#}")),
             }
+            let host_samples = host_sampling.map(join_thread).transpose()?;
+            measurements.local_host = host_samples.map(|samples| HostMeasurements {
+                samples,
+                ..HostMeasurements::default()
+            });
             join_thread(sampling)
         })?;
         if self.options.transport == TransportKind::Sip && self.local_cluster.is_none() {
             let drops = DropCounts::read()?.describe_drops_since(&initial_drop_counts);
-            measurements.problems.extend(drops);
+            measurements.packet_drops = drops;
         }
         measurements.totals.cluster = sampler.compute_metrics();
         measurements.series = sampler.series;
@@ -454,7 +485,7 @@ fn start_stream_proxy(gateways: &[GatewayAddress], path: &CarrierPath) -> Result
     Ok(proxy)
 }
 
-fn join_thread<T>(thread: ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
+pub(crate) fn join_thread<T>(thread: ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
     thread
         .join()
         .unwrap_or_else(|_| Err(anyhow!("a benchmark thread panicked")))

@@ -6,16 +6,21 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kiln_check::GatewayFaultKind;
 use kiln_cluster::{Cluster, NodeKind, Override};
+use kiln_net::{read_clock, read_unix_ms};
+use kiln_protocol::Timestamp;
 
 use crate::fault::{CoreAssignment, FaultAction, FaultRole};
 use crate::generator::Shard;
+use crate::host::check_host_fault;
 use crate::schedule::Schedule;
 use crate::target::TransportKind;
 use crate::workload::{Workload, check_range};
 
+/// Time for the generator threads to build their callers before the first one dials.
+const START_DELAY: Duration = Duration::from_millis(300);
 /// Calls that one generator thread carries at about half a core.
 const INGEST_CALLS_PER_THREAD: u32 = 5000;
 const SIP_CALLS_PER_THREAD: u32 = 900;
@@ -97,7 +102,8 @@ pub struct RunOptions {
 
 impl RunOptions {
     /// Loads the workload with the seed of this run, and checks that the options can play it.
-    pub(super) fn load_workload(&self) -> Result<Workload> {
+    /// With `has_monitors`, the hosts of a running cluster apply the faults.
+    pub(crate) fn load_workload(&self, has_monitors: bool) -> Result<Workload> {
         check_range("--duration-scale", self.duration_scale, 0.001, 10_000.0)?;
         ensure!(
             !self.redundant_media || self.transport != TransportKind::Ingest,
@@ -113,10 +119,13 @@ impl RunOptions {
         workload.seed = self.seed.unwrap_or(workload.seed);
         for (index, fault) in workload.faults.iter().enumerate() {
             let location = format!("{}: fault {}", self.workload.display(), index + 1);
-            ensure!(
-                self.cluster.is_none() || fault.role == FaultRole::Trunk,
-                "{location}: faults need a local cluster; apply them yourself and declare them with --fault-window"
-            );
+            if self.cluster.is_some() && fault.role != FaultRole::Trunk {
+                ensure!(
+                    has_monitors,
+                    "{location}: faults need a local cluster, or --shard and a --monitor on each host; or apply them yourself and declare them with --fault-window"
+                );
+                check_host_fault(fault).with_context(|| location.clone())?;
+            }
             ensure!(
                 self.transport != TransportKind::Ingest
                     || (fault.role != FaultRole::Gateway
@@ -159,7 +168,7 @@ impl RunOptions {
         Ok(())
     }
 
-    pub(super) fn build_schedule(&self, workload: &Workload) -> Schedule {
+    pub(crate) fn build_schedule(&self, workload: &Workload) -> Schedule {
         let mut schedule = Schedule::new(workload, self.calls, self.duration_scale);
         for window in &self.fault_windows {
             if window.has_quorum {
@@ -169,6 +178,23 @@ impl RunOptions {
             }
         }
         schedule
+    }
+
+    /// Returns the start of the run as a Unix time in seconds, and on the monotonic clock.
+    pub(crate) fn choose_start(&self) -> Result<(u64, Timestamp)> {
+        let unix_time = Duration::from_millis(read_unix_ms());
+        let start_time = (self.start_at).map_or(unix_time + START_DELAY, |seconds| {
+            Duration::from_secs(seconds.into())
+        });
+        ensure!(
+            start_time >= unix_time,
+            "--start-at passed {:.1?} before the benchmark was ready",
+            unix_time - start_time
+        );
+        Ok((
+            start_time.as_secs(),
+            read_clock() + (start_time - unix_time),
+        ))
     }
 
     pub(super) fn get_shard(&self) -> Shard {

@@ -336,6 +336,9 @@ impl<B: Behavior> Session<B> {
             TransportEventKind::ArrivalUncertain(uncertainty) => {
                 observation.record_arrival_uncertainty(event.time, *uncertainty)
             }
+            TransportEventKind::PacketTransit(transit) => {
+                observation.record_packet_transit(event.time, *transit)
+            }
             TransportEventKind::AgentPacketsLost(packet_count) => {
                 observation.record_agent_packet_loss(*packet_count)
             }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
+use kiln_check::PacketTransit;
 use kiln_net::read_clock;
 use kiln_protocol::{Audio, Timestamp};
 use mio::{Events, Poll, Registry, Token};
@@ -99,6 +100,11 @@ impl EventQueue {
             let kind = TransportEventKind::ArrivalUncertain(uncertainty);
             self.0.push_back(TransportEvent { call, time, kind });
         }
+    }
+
+    pub fn push_transit(&mut self, call: CallKey, time: Timestamp, transit: PacketTransit) {
+        let kind = TransportEventKind::PacketTransit(transit);
+        self.0.push_back(TransportEvent { call, time, kind });
     }
 
     pub fn push_agent_frame(&mut self, call: CallKey, time: Timestamp, audio: Audio) {

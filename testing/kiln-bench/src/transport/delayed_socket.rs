@@ -8,6 +8,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 use nix::sys::socket::{getsockopt, setsockopt, sockopt};
+use rustc_hash::FxHashMap;
 
 use super::CarrierPath;
 use super::timestamping::{DatagramReader, enable_timestamps};
@@ -22,9 +23,11 @@ struct DelayedDatagram {
 }
 
 /// A non-blocking socket. Delayed datagrams of both directions are released when it is read.
-pub(super) struct DelayedSocket {
+pub(crate) struct DelayedSocket {
     socket: UdpSocket,
     path: CarrierPath,
+    /// The datagrams that the kernel has accepted, by destination.
+    pub sent_counts: RefCell<FxHashMap<IpAddr, u64>>,
     outgoing: RefCell<VecDeque<DelayedDatagram>>,
     incoming: RefCell<VecDeque<DelayedDatagram>>,
 }
@@ -40,6 +43,7 @@ impl DelayedSocket {
         Ok(Self {
             socket,
             path: path.clone(),
+            sent_counts: RefCell::default(),
             outgoing: RefCell::default(),
             incoming: RefCell::default(),
         })
@@ -57,7 +61,7 @@ impl DelayedSocket {
 
     pub fn send_to(&self, bytes: &[u8], peer: SocketAddr) -> io::Result<usize> {
         if self.path.uplink.is_zero() {
-            return self.socket.send_to(bytes, peer);
+            return self.write_datagram(bytes, peer);
         }
         self.outgoing.borrow_mut().push_back(DelayedDatagram {
             arrival_time: self.path.uplink.get_arrival_time(read_clock()),
@@ -91,10 +95,16 @@ impl DelayedSocket {
         }
     }
 
+    fn write_datagram(&self, bytes: &[u8], peer: SocketAddr) -> io::Result<usize> {
+        let byte_count = self.socket.send_to(bytes, peer)?;
+        *self.sent_counts.borrow_mut().entry(peer.ip()).or_default() += 1;
+        Ok(byte_count)
+    }
+
     fn send_due_datagrams(&self) {
         while let Some(datagram) = pop_due_datagram(&mut self.outgoing.borrow_mut()) {
             // A failed send is a datagram that the network lost.
-            let _ = self.socket.send_to(&datagram.bytes, datagram.peer);
+            let _ = self.write_datagram(&datagram.bytes, datagram.peer);
         }
     }
 }

@@ -8,17 +8,22 @@ mod path;
 pub mod rtcp;
 mod sip;
 mod timestamping;
+pub mod transit;
 mod twilio;
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use kiln_check::PacketTransit;
 use kiln_net::ClusterAccess;
 use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
 
 pub(crate) use self::balancer::select_gateways;
 pub use self::balancer::{CarrierLink, GatewayAddress};
+pub(crate) use self::delayed_socket::DelayedSocket;
 pub use self::path::{CarrierPath, PathDelay};
+pub(crate) use self::timestamping::DatagramReader;
 pub use self::twilio::{TwilioAccount, TwilioApi};
 
 /// The addresses and credentials of one transport.
@@ -107,6 +112,8 @@ pub enum TransportEventKind {
     },
     /// The next agent frame has the timestamp of later input, and arrived up to this much earlier.
     ArrivalUncertain(Duration),
+    /// The timing of an RTP packet. If it has audio, that is the next agent frame.
+    PacketTransit(PacketTransit),
     /// The network lost this many RTP packets before the next agent frame.
     AgentPacketsLost(u32),
     /// The last frames sent, this many, may not have reached the gateway.
@@ -171,6 +178,11 @@ pub trait Transport {
 pub trait NetworkTransport: Transport {
     /// Sets the number that later calls dial.
     fn set_dialled_number(&mut self, number: &str);
+
+    /// Counts the RTP and RTCP packets sent so far, by the gateway's host.
+    fn count_sent_packets(&self) -> BTreeMap<IpAddr, u64> {
+        BTreeMap::new()
+    }
 
     /// Writes queued output, then waits for input until `deadline` at the latest.
     fn exchange_io(&mut self, deadline: Timestamp) -> anyhow::Result<()>;

@@ -53,8 +53,8 @@ pub struct PacketHeader {
 
 #[derive(Clone, Copy, Debug)]
 enum PacketKind {
-    /// With its sequence number.
-    Rtp(u16),
+    /// With its sequence number and timestamp.
+    Rtp(u16, u32),
     /// With the middle 32 bits of its NTP timestamp.
     SenderReport(u32),
 }
@@ -64,7 +64,10 @@ impl PacketHeader {
     pub fn parse(datagram: &[u8]) -> Option<Self> {
         let (ssrc, kind) = if !is_rtcp(datagram) {
             let packet = RtpPacket::parse(datagram).ok()?;
-            (packet.ssrc(), PacketKind::Rtp(packet.sequence_number()))
+            (
+                packet.ssrc(),
+                PacketKind::Rtp(packet.sequence_number(), packet.timestamp()),
+            )
         } else if let Packet::Sr(report) = Compound::parse(datagram).ok()?.next()?.ok()? {
             let timestamp = (report.ntp_timestamp() >> 16) as u32;
             (report.ssrc(), PacketKind::SenderReport(timestamp))
@@ -74,10 +77,18 @@ impl PacketHeader {
         Some(Self { ssrc, kind })
     }
 
+    /// Returns the SSRC and the timestamp of an RTP packet.
+    pub fn get_rtp_time(&self) -> Option<(u32, u32)> {
+        match self.kind {
+            PacketKind::Rtp(_, timestamp) => Some((self.ssrc, timestamp)),
+            PacketKind::SenderReport(_) => None,
+        }
+    }
+
     /// Returns the sequence number of an RTP packet.
     pub(super) fn get_sequence_number(&self) -> Option<u16> {
         match self.kind {
-            PacketKind::Rtp(sequence_number) => Some(sequence_number),
+            PacketKind::Rtp(sequence_number, _) => Some(sequence_number),
             PacketKind::SenderReport(_) => None,
         }
     }
@@ -167,7 +178,7 @@ impl Reporter {
     fn count_packet(&mut self, time: Timestamp, PacketHeader { ssrc, kind }: PacketHeader) {
         let source = self.sources.iter_mut().find(|source| source.ssrc == ssrc);
         match (source, kind) {
-            (Some(source), PacketKind::Rtp(sequence_number)) => {
+            (Some(source), PacketKind::Rtp(sequence_number, _)) => {
                 let step = sequence_number.wrapping_sub(source.highest_sequence as u16) as i16;
                 source.highest_sequence += step.max(0) as u32;
                 source.received_count += 1;
@@ -175,7 +186,7 @@ impl Reporter {
             (Some(source), PacketKind::SenderReport(timestamp)) => {
                 source.last_sender_report = Some((timestamp, time))
             }
-            (None, PacketKind::Rtp(sequence_number)) => {
+            (None, PacketKind::Rtp(sequence_number, _)) => {
                 if self.sources.len() == MAX_SOURCE_COUNT {
                     self.sources.remove(0);
                 }
@@ -241,7 +252,7 @@ mod tests {
         for index in (0..20u16).filter(|index| *index != 12) {
             push_packet(
                 u64::from(index) * 20,
-                PacketKind::Rtp(index.wrapping_sub(6)),
+                PacketKind::Rtp(index.wrapping_sub(6), 0),
             );
         }
         push_packet(500, PacketKind::SenderReport(9));

@@ -47,7 +47,7 @@ pub(super) fn receive_with_timestamp(
 }
 
 /// Reads several datagrams with one system call.
-pub(super) struct DatagramReader {
+pub(crate) struct DatagramReader {
     headers: MultiHeaders<SockaddrStorage>,
     buffers: [Vec<u8>; BATCH_SIZE],
 }

@@ -8,17 +8,16 @@ use kiln_protocol::record::record::Kind;
 use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
+use super::clocks::ClockOffsets;
 use super::frames::LogIndexes;
+use super::held::count_frames;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::{AudioDisorder, StaleAudio};
-use crate::observation::{HeardRun, Transport, WordKind};
+use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, WordKind};
 
 const MAX_STALE_TIME: Duration = Duration::from_millis(100);
 /// By this much continuous speech, any voice detector has reported a barge-in.
 const MAX_BARGE_IN_FRAMES: usize = 25;
-
-/// For each leg, the microseconds to add to its client's clock to get the caller's.
-type ClockOffsets = BTreeMap<u16, i64>;
 
 impl CallCheck<'_> {
     pub(super) fn check_audio_order(&mut self) {
@@ -62,10 +61,11 @@ impl CallCheck<'_> {
         }
     }
 
-    pub(super) fn check_stale_audio(&mut self, log_indexes: &LogIndexes) {
-        let offsets = self.estimate_clock_offsets(log_indexes);
+    pub(super) fn check_stale_audio(&mut self, offsets: &ClockOffsets) {
         // Each entry cancels every epoch below it. The log orders them by epoch.
         let mut cancellations: Vec<(Epoch, Timestamp)> = Vec::new();
+        // When the controller chose to stop the audio, by the index in `cancellations`.
+        let mut stop_times = BTreeMap::new();
         let mut previous_clock_us = 0;
         for record in &self.log.records {
             let new_epoch = match &record.kind {
@@ -79,37 +79,54 @@ impl CallCheck<'_> {
             };
             previous_clock_us = record.client_clock_us;
             if let Some(new_epoch) = new_epoch {
-                let time = self.map_record_time(record, &offsets);
+                let time = self.map_record_time(record, offsets);
                 self.findings.checked.cancellations += u64::from(time.is_some());
+                if let (Some(Kind::EpochRaised(raised)), Some(time)) = (&record.kind, time) {
+                    let stop_clock_us = raised.stop_clock_us.unwrap_or(record.client_clock_us);
+                    let lead_us = record.client_clock_us.saturating_sub(stop_clock_us);
+                    stop_times.insert(cancellations.len(), time - Duration::from_micros(lead_us));
+                }
                 cancellations.push((new_epoch, time.unwrap_or(Timestamp::MAX)));
             }
         }
 
         let mut stale_runs: BTreeMap<usize, Vec<&HeardRun>> = BTreeMap::new();
+        let mut last_runs = BTreeMap::new();
         for run in &self.observation.heard_runs {
             let Some(epoch) = run
                 .get_epoch()
-                .or_else(|| self.find_prompt_epoch(run, &offsets))
+                .or_else(|| self.find_prompt_epoch(run, offsets))
             else {
                 continue;
             };
             let index = cancellations.partition_point(|(new_epoch, ..)| *new_epoch <= epoch);
+            last_runs.insert(index, run);
             if let Some((_, cancelled_at)) = cancellations.get(index)
                 && run.last_arrival - *cancelled_at > MAX_STALE_TIME
             {
                 stale_runs.entry(index).or_default().push(run);
             }
         }
+        for (index, run) in last_runs {
+            // Other audio had ended by itself, or had been paused earlier.
+            if let Some(&stop_time) = stop_times.get(&index)
+                && run.last_arrival + MAX_FRAME_INTERVAL > stop_time
+            {
+                (self.findings.timings.stops_to_silence).push(run.last_arrival - stop_time);
+            }
+        }
         for (index, runs) in stale_runs {
             let (new_epoch, cancelled_at) = cancellations[index];
             if let Some(last) = runs.last()
                 && !self.exempt_audio_held_by_gateway(runs.iter().copied())
+                && !self.exempt_audio_sent_by(cancelled_at + MAX_STALE_TIME, runs.iter().copied())
             {
                 let explanation = format!(
-                    "{} ended {} ms after the change to epoch {new_epoch} at {}",
+                    "{} ended {} ms after the change to epoch {new_epoch} at {}, and was held for {} ms",
                     self.describe_run(last),
                     (last.last_arrival - cancelled_at).as_millis(),
-                    self.observation.format_time(cancelled_at)
+                    self.observation.format_time(cancelled_at),
+                    (last.last_arrival - last.get_last_departure()).as_millis()
                 );
                 if last.get_min_last_arrival() - cancelled_at > MAX_STALE_TIME {
                     self.report_violation(StaleAudio, explanation);
@@ -120,6 +137,20 @@ impl CallCheck<'_> {
                 }
             }
         }
+    }
+
+    /// Exempts `runs`, and counts them apart, if they had left the gateway by `deadline`.
+    fn exempt_audio_sent_by<'r>(
+        &mut self,
+        deadline: Timestamp,
+        runs: impl Iterator<Item = &'r HeardRun> + Clone,
+    ) -> bool {
+        let is_held = self.can_hold_runs(runs.clone())
+            && runs.clone().all(|run| run.get_last_departure() <= deadline);
+        if is_held {
+            (self.findings.excused).add(Exemption::FramesHeldInTransit, count_frames(runs).into());
+        }
+        is_held
     }
 
     /// A carrier delivers a fixed prompt without its epoch. Returns the newest epoch in which the
@@ -147,7 +178,7 @@ impl CallCheck<'_> {
     }
 
     /// Speech cancels the audio that is playing, whatever time the log gives or omits for that.
-    pub(super) fn check_barge_ins(&mut self, log_indexes: &LogIndexes) {
+    pub(super) fn check_barge_ins(&mut self, log_indexes: &LogIndexes, offsets: &ClockOffsets) {
         let observation = self.observation;
         let speech_frames: Vec<u32> = (observation.spoken_words.iter())
             .filter(|word| word.kind != WordKind::Backchannel)
@@ -158,21 +189,38 @@ impl CallCheck<'_> {
             let Some(&[first_frame, .., last_frame]) = frames.get(MAX_BARGE_IN_FRAMES..) else {
                 continue;
             };
-            let period = observation.get_delivery_time(first_frame) + MAX_STALE_TIME
-                ..observation.get_delivery_time(last_frame);
-            let runs = observation.heard_runs.iter().filter(|run| {
-                run.get_min_last_arrival() > period.start && run.first_arrival < period.start
-            });
-            if let Some(run) = runs.clone().next().filter(|_| !period.is_empty())
-                && !self.exempt_audio_held_by_gateway(runs)
+            let deadline = observation.get_delivery_time(first_frame) + MAX_STALE_TIME;
+            let list_runs_at = |time: Timestamp| {
+                (observation.heard_runs.iter()).filter(move |run| {
+                    run.get_min_last_arrival() > time && run.first_arrival < time
+                })
+            };
+            let runs = list_runs_at(deadline);
+            let Some(run) = runs.clone().next() else {
+                continue;
+            };
+            if deadline >= observation.get_delivery_time(last_frame)
+                || self.exempt_audio_held_by_gateway(runs.clone())
+                || self.exempt_audio_sent_by(deadline, runs)
             {
-                let explanation = format!(
-                    "{} played on after {MAX_BARGE_IN_FRAMES} frames of speech from frame {}",
-                    self.describe_run(run),
-                    frames[0]
-                );
-                self.report_violation(StaleAudio, explanation);
+                continue;
             }
+            let hold = self.measure_uplink_hold(
+                frames[0]..first_frame + 1,
+                deadline,
+                log_indexes,
+                offsets,
+            );
+            if list_runs_at(deadline + hold).next().is_none() {
+                (self.findings.excused).add(Exemption::SpeechHeldInTransit, 1);
+                continue;
+            }
+            let explanation = format!(
+                "{} played on after {MAX_BARGE_IN_FRAMES} frames of speech from frame {}",
+                self.describe_run(run),
+                frames[0]
+            );
+            self.report_violation(StaleAudio, explanation);
         }
     }
 
@@ -185,52 +233,6 @@ impl CallCheck<'_> {
             && (1..frames.len()).contains(&record.frame_count)
             && frames.get_leg(record.frame_count - 1) == frames.get_leg(record.frame_count)
             && clock > frames.get_arrival(record.frame_count - 1).clock + FRAME_DURATION
-    }
-
-    /// Iterates over the logged frames: each one's leg, and its delivery time less the client's clock.
-    pub(super) fn iter_clock_differences(
-        &self,
-        log_indexes: &LogIndexes,
-    ) -> impl Iterator<Item = (u16, i64)> {
-        (0..self.observation.digests.len() as u32).filter_map(|frame| {
-            let arrival = self.log.frames.get_arrival(log_indexes.get(frame)?);
-            let delivered_at_us = self.observation.get_delivery_time(frame).as_micros();
-            Some((
-                arrival.leg,
-                delivered_at_us.wrapping_sub(arrival.clock.as_micros()) as i64,
-            ))
-        })
-    }
-
-    /// A gateway stamps a frame no earlier than its delivery, so the largest difference is the best
-    /// estimate, and it never maps a cancellation to a later time than the true one.
-    pub(super) fn estimate_clock_offsets(&self, log_indexes: &LogIndexes) -> ClockOffsets {
-        let mut offsets = ClockOffsets::new();
-        if self.observation.transport == Transport::Carrier {
-            for (leg, offset) in self.iter_clock_differences(log_indexes) {
-                let best_offset = offsets.entry(leg).or_insert(offset);
-                *best_offset = offset.max(*best_offset);
-            }
-        }
-        offsets
-    }
-
-    /// Returns the time of `record` on the caller's clock, if a logged frame relates the two clocks.
-    fn map_record_time(&self, record: &Record, offsets: &ClockOffsets) -> Option<Timestamp> {
-        if self.observation.transport == Transport::Ingest {
-            return Some(Timestamp::from_micros(record.client_clock_us));
-        }
-        // Around a change of leg, the record's clock is that of the frame that is nearest in value.
-        let frames = &self.log.frames;
-        let neighbour = (frames.samples.iter().map(|sample| sample.index))
-            .take_while(|index| *index < record.frame_count)
-            .chain((record.frame_count.saturating_sub(1)..frames.len()).take(2))
-            .map(|index| frames.get_arrival(index))
-            .min_by_key(|arrival| arrival.clock.as_micros().abs_diff(record.client_clock_us))?;
-        let offset = *offsets.get(&neighbour.leg)?;
-        Some(Timestamp::from_micros(
-            record.client_clock_us.saturating_add_signed(offset),
-        ))
     }
 
     pub(super) fn describe_run(&self, run: &HeardRun) -> String {

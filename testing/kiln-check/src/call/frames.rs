@@ -6,13 +6,13 @@ use std::ops::Range;
 use kiln_protocol::frame::list_late_frames;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{CloseReason, LegStarted};
-use kiln_protocol::{FRAME_DURATION, Timestamp};
+use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::FramesLost;
 use crate::logged::compute_frame_digest;
-use crate::observation::{NO_AUDIO, Transport};
+use crate::observation::{NO_AUDIO, Transport, compute_digest};
 
 /// A loss of 60 ms must not be logged as silence.
 const MIN_GAP_FRAMES: usize = 3;
@@ -20,6 +20,19 @@ const MIN_GAP_FRAMES: usize = 3;
 const MAX_FRAMES_AFTER_CLOSE: usize = 100;
 /// TCP delays an acknowledgement by at most 200 ms.
 const MAX_UNCONFIRMED_FRAMES: u32 = 10;
+
+/// What the log says about frames that it lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum GapKind {
+    /// It shows no gap.
+    Unlogged,
+    /// A gateway failed or changed.
+    Gateway,
+    /// The gateway flagged them as lost, and may have dropped them itself.
+    LostAtGateway,
+    /// The gateway flagged them as lost before they reached it.
+    LostInNetwork,
+}
 
 /// Where the log has each frame that the caller sent.
 pub(super) struct LogIndexes {
@@ -199,7 +212,16 @@ impl CallCheck<'_> {
                 self.report_violation(FramesLost, explanation);
             }
             let is_flagged = self.is_flagged_by_other_gateway(&frames, &positions, &log_indexes);
-            self.check_missing_frames(frames, has_leg_gap || is_flagged, &log_indexes);
+            let gap_kind = if has_leg_gap || is_flagged {
+                GapKind::Gateway
+            } else if !logged.flags_as_lost(&positions, frames.len()) {
+                GapKind::Unlogged
+            } else if logged.has_client_loss(&positions) {
+                GapKind::LostAtGateway
+            } else {
+                GapKind::LostInNetwork
+            };
+            self.check_missing_frames(frames, gap_kind, &log_indexes);
         }
         let end_frame = self
             .find_first_frame_after_close(&log_indexes)
@@ -209,10 +231,14 @@ impl CallCheck<'_> {
             Exemption::FramesAfterClose,
             (close_end_frame - end_frame) as u64,
         );
-        self.check_missing_frames(close_end_frame..sent.len(), true, &log_indexes);
+        self.check_missing_frames(close_end_frame..sent.len(), GapKind::Gateway, &log_indexes);
         // A call that its gateway's failure ended has no next leg, or one without audio.
-        let has_logged_gap = self.has_lost_last_leg() || self.has_leg_gap(last_hole.1);
-        self.check_missing_frames(next_frame..end_frame, has_logged_gap, &log_indexes);
+        let gap_kind = if self.has_lost_last_leg() || self.has_leg_gap(last_hole.1) {
+            GapKind::Gateway
+        } else {
+            GapKind::Unlogged
+        };
+        self.check_missing_frames(next_frame..end_frame, gap_kind, &log_indexes);
         log_indexes
     }
 
@@ -297,7 +323,7 @@ impl CallCheck<'_> {
     fn check_missing_frames(
         &mut self,
         frames: Range<usize>,
-        has_logged_gap: bool,
+        gap_kind: GapKind,
         log_indexes: &LogIndexes,
     ) {
         let observation = self.observation;
@@ -308,11 +334,23 @@ impl CallCheck<'_> {
         self.findings
             .excused
             .add(Exemption::FramesUnconfirmed, unconfirmed.len() as u64);
+        let (stored, delivered): (Vec<_>, Vec<_>) = (delivered.into_iter())
+            .partition(|frame| gap_kind != GapKind::Unlogged && self.has_late_packet(*frame));
+        (self.findings.excused).add(Exemption::FramesInLatePackets, stored.len() as u64);
         let find_gateways = |frame: &u32| observation.find_gateways(*frame);
         for frames in delivered.chunk_by(|left, right| find_gateways(left) == find_gateways(right))
         {
-            self.check_gateway_gap(frames[0], frames.len(), has_logged_gap);
+            self.check_gateway_gap(frames[0], frames.len(), gap_kind);
         }
+    }
+
+    /// Returns whether a `LatePacket` record has the audio of `frame`.
+    fn has_late_packet(&self, frame: u32) -> bool {
+        let digest = self.observation.digests[frame as usize];
+        self.iter_record_kinds().any(|kind| {
+            matches!(kind, Kind::LatePacket(packet)
+                if <&Audio>::try_from(&packet.audio[..]).is_ok_and(|audio| compute_digest(audio) == digest))
+        })
     }
 
     /// A healthy gateway must read its socket, so only the frames in flight may be unconfirmed.
@@ -329,7 +367,7 @@ impl CallCheck<'_> {
     }
 
     /// Judges `count` missing frames, from `first` on, that were all delivered to the same gateways.
-    fn check_gateway_gap(&mut self, first: u32, count: usize, has_logged_gap: bool) {
+    fn check_gateway_gap(&mut self, first: u32, count: usize, gap_kind: GapKind) {
         let delivered_at = self.observation.get_delivery_time(first);
         let has_failed = |gateway| self.faults.excuses_lost_frame(gateway, delivered_at);
         let starts_in_gateway_fault = self.observation.find_gateway(first).is_some_and(has_failed)
@@ -337,20 +375,30 @@ impl CallCheck<'_> {
                 .observation
                 .find_redundant_gateway(first)
                 .is_none_or(has_failed);
-        if starts_in_gateway_fault && has_logged_gap {
+        if starts_in_gateway_fault && gap_kind == GapKind::Gateway {
             self.findings
                 .excused
                 .add(Exemption::FramesInGatewayGaps, count as u64);
             return;
         }
+        if let (GapKind::LostInNetwork, [Some(gateway), None]) =
+            (gap_kind, self.observation.find_gateways(first))
+        {
+            *self
+                .findings
+                .unreceived_frames
+                .entry(gateway.ip())
+                .or_default() += count as u64;
+        }
         let explanation = format!(
             "{count} frames delivered to the gateway are not in the log, starting with frame {first} of {} at {}; {}",
             self.observation.digests.len(),
             self.observation.format_time(delivered_at),
-            if starts_in_gateway_fault {
-                "the log has no gap there"
-            } else {
-                "a gateway that got them had no fault that excuses this"
+            match gap_kind {
+                GapKind::Unlogged => "the log has no gap there",
+                GapKind::Gateway => "a gateway that got them had no fault that excuses this",
+                GapKind::LostAtGateway => "the gateway flagged them as its own loss",
+                GapKind::LostInNetwork => "the gateway flagged them as the network's loss",
             }
         );
         self.report_violations(FramesLost, count, explanation);

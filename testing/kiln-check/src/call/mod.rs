@@ -2,14 +2,17 @@
 
 mod actions;
 mod audio;
+mod clocks;
 mod consent;
 mod frames;
 mod held;
 mod intent;
 mod key_presses;
 mod late_input;
+mod phases;
 mod replies;
 mod talk_over;
+mod transit;
 mod words;
 
 use kiln_protocol::record::StepCommitted;
@@ -47,9 +50,12 @@ impl Findings {
         let word_steps = check.check_words(&log_indexes);
         check.check_key_presses(&log_indexes);
         check.check_audio_order();
-        check.check_stale_audio(&log_indexes);
-        check.check_barge_ins(&log_indexes);
-        check.check_talk_overs(&log_indexes, &word_steps);
+        let offsets = check.estimate_clock_offsets(&log_indexes);
+        check.check_stale_audio(&offsets);
+        check.check_barge_ins(&log_indexes, &offsets);
+        check.check_talk_overs(&log_indexes, &offsets, &word_steps);
+        check.count_moves();
+        check.measure_turn_phases(&log_indexes);
         check.check_cancellations();
         let facts = CallFacts {
             call_id,
@@ -92,6 +98,17 @@ impl<'a> CallCheck<'a> {
             .records
             .iter()
             .filter_map(|record| record.kind.as_ref())
+    }
+
+    fn count_moves(&mut self) {
+        let has_new_controller = (self.iter_record_kinds())
+            .any(|kind| matches!(kind, Kind::TermStarted(started) if started.term > 1));
+        let has_new_gateway =
+            (self.iter_record_kinds()).any(|kind| matches!(kind, Kind::OwnerChanged(_)));
+        let counts = &mut self.findings.moved_calls;
+        counts.count += u64::from(has_new_controller || has_new_gateway);
+        counts.controller += u64::from(has_new_controller);
+        counts.gateway += u64::from(has_new_gateway);
     }
 
     fn iter_steps(&self) -> impl Iterator<Item = &'a StepCommitted> + use<'a> {

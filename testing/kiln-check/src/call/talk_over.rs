@@ -7,10 +7,12 @@ use kiln_protocol::record::StepCommitted;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
+use super::clocks::ClockOffsets;
 use super::frames::LogIndexes;
+use super::held::count_frames;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::TalkOvers;
-use crate::observation::{MAX_FRAME_INTERVAL, SpokenWord, WordKind};
+use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, SpokenWord, WordKind};
 
 /// 120 ms of speech.
 const ONGOING_SPEECH_FRAMES: u32 = 6;
@@ -32,6 +34,7 @@ impl CallCheck<'_> {
     pub(super) fn check_talk_overs(
         &mut self,
         log_indexes: &LogIndexes,
+        offsets: &ClockOffsets,
         word_steps: &[Option<&StepCommitted>],
     ) {
         let observation = self.observation;
@@ -63,6 +66,9 @@ impl CallCheck<'_> {
             if self.exempt_audio_held_by_gateway(burst.iter()) {
                 continue;
             }
+            if self.exempt_start_in_transit(burst, &is_word_known, log_indexes, offsets) {
+                continue;
+            }
             let min_arrival = burst[0].get_min_first_arrival();
             let follows_gap =
                 previous_arrival.is_none_or(|time| min_arrival - time > MAX_FRAME_INTERVAL);
@@ -72,9 +78,10 @@ impl CallCheck<'_> {
                 follows_gap && self.has_conflict_throughout(min_start..started_at, &is_word_known);
             if is_conclusive {
                 let explanation = format!(
-                    "{} started {}",
+                    "{} started {}, and was held for {} ms",
                     self.describe_run(&burst[0]),
-                    conflict.description
+                    conflict.description,
+                    (started_at - burst[0].get_first_departure()).as_millis()
                 );
                 self.report_violation(TalkOvers, explanation);
             } else {
@@ -83,6 +90,45 @@ impl CallCheck<'_> {
                     .add(Exemption::InconclusiveTalkOvers, 1);
             }
         }
+    }
+
+    /// Exempts `burst`, and counts it apart, if none of its starts had a conflict at the gateway.
+    fn exempt_start_in_transit(
+        &mut self,
+        burst: &[HeardRun],
+        is_word_known: &[bool],
+        log_indexes: &LogIndexes,
+        offsets: &ClockOffsets,
+    ) -> bool {
+        if !self.can_hold_runs(burst.iter()) {
+            return false;
+        }
+        // A held packet may continue the audio before it, and hide the gap before a later restart.
+        let starts = burst
+            .iter()
+            .enumerate()
+            .filter(|(index, run)| run.starts_talkspurt || (*index == 0 && !run.is_held()));
+        let mut has_held_speech = false;
+        for (_, run) in starts {
+            let departure = run.get_first_departure();
+            let Some(Conflict { frames, .. }) = self.find_conflict(departure, is_word_known) else {
+                continue;
+            };
+            let onset = frames.start..frames.end.min(frames.start + ONGOING_SPEECH_FRAMES);
+            let hold = self.measure_uplink_hold(onset, departure, log_indexes, offsets);
+            if self
+                .find_conflict(departure - hold, is_word_known)
+                .is_some()
+            {
+                return false;
+            }
+            has_held_speech = true;
+        }
+        let held_count = count_frames(burst.iter().take_while(|run| run.is_held()));
+        let excused = &mut self.findings.excused;
+        excused.add(Exemption::FramesHeldInTransit, held_count.into());
+        excused.add(Exemption::SpeechHeldInTransit, has_held_speech.into());
+        true
     }
 
     fn has_conflict_throughout(&self, period: Range<Timestamp>, is_word_known: &[bool]) -> bool {

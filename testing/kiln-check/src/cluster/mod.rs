@@ -110,6 +110,11 @@ impl ClusterChecker {
         lock_mutex(&self.shared.faults).record_gateway_fault(address, period, kind);
     }
 
+    /// Declares that a network that can hold packets lies between the carrier and the gateways.
+    pub fn record_carrier_network(&self) {
+        lock_mutex(&self.shared.faults).has_carrier_network = true;
+    }
+
     /// Returns the current state of the check.
     pub fn get_progress(&self) -> CheckProgress {
         let shared = &self.shared;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kiln_check::{
     AnonymousRequests, CallObservation, FaultHistory, Findings, GatewayFaultKind, LoggedCall,
-    Report, Transport, Violations, WordKind,
+    PacketTransit, Report, Transport, Violations, WordKind,
 };
 use kiln_claims::api::{
     Claim, Cover, LedgerEntry, LedgerEvent, Offer, Operation, Payment, Request, Response,
@@ -35,6 +35,7 @@ pub struct AgentFrame {
     pub arrived_at: Timestamp,
     /// How long before `arrived_at` the frame can have arrived.
     pub uncertainty: Duration,
+    pub transit: PacketTransit,
     pub content: AgentWordFrame,
     pub envelope: (Epoch, u32),
 }
@@ -272,6 +273,7 @@ impl History {
                 self.agent_frames.push(AgentFrame {
                     arrived_at: get_frame_time(first_frame + frame_index),
                     uncertainty: Duration::ZERO,
+                    transit: PacketTransit::default(),
                     content,
                     envelope: (epoch, frame_index),
                 });
@@ -348,7 +350,7 @@ impl History {
         report
     }
 
-    fn build_findings(mut self) -> (Findings, Vec<LedgerEntry>) {
+    pub fn build_findings(mut self) -> (Findings, Vec<LedgerEntry>) {
         let is_ingest = self.transport == Transport::Ingest;
         let mut observation = CallObservation::new(
             self.transport,
@@ -387,6 +389,7 @@ impl History {
         for (index, frame) in self.agent_frames.iter().enumerate() {
             observation.record_agent_packet_loss((self.packet_loss_index == Some(index)).into());
             observation.record_arrival_uncertainty(frame.arrived_at, frame.uncertainty);
+            observation.record_packet_transit(frame.arrived_at, frame.transit);
             observation.record_agent_frame(
                 frame.arrived_at,
                 &frame.content,

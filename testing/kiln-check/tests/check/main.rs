@@ -3,5 +3,6 @@
 mod history;
 mod intent;
 mod late_input;
+mod transit;
 mod uncertainty;
 mod violations;

@@ -7,11 +7,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kiln_bench::transport::rtcp::{PacketHeader, Reception, Reporter, SenderState};
+use kiln_bench::transport::transit::TransitMeter;
 use kiln_bench::transport::{
     CallKey, Disconnection, Transport, TransportEvent, TransportEventKind,
 };
 use kiln_client::CallCredentials;
 use kiln_gateway::core::LegOutcome;
+use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{Audio, FRAME_BYTES, Timestamp, ZONE_COUNT};
 use rand::Rng;
 
@@ -53,6 +55,7 @@ struct Call {
     /// The highest CSeq received.
     sequence: u32,
     reporter: Option<Reporter>,
+    transit_meter: TransitMeter,
 }
 
 #[derive(Default)]
@@ -159,16 +162,28 @@ impl Carrier<'_, '_> {
                 } else {
                     media::parse_rtp_packet
                 };
+                let audio = parse(&bytes);
+                let transit = (PacketHeader::parse(&bytes).filter(|_| !is_twilio))
+                    .and_then(|header| header.get_rtp_time())
+                    .and_then(|rtp_time| {
+                        let has_audio = audio.is_some_and(|audio| audio != SILENCE);
+                        (call.transit_meter).handle_packet(arrived_at, rtp_time, has_audio)
+                    });
                 self.state
                     .events
-                    .extend(parse(&bytes).map(|audio| TransportEvent {
+                    .extend(transit.map(|transit| TransportEvent {
                         call: key,
                         time: arrived_at,
-                        kind: TransportEventKind::AgentFrame {
-                            audio,
-                            position: None,
-                        },
+                        kind: TransportEventKind::PacketTransit(transit),
                     }));
+                self.state.events.extend(audio.map(|audio| TransportEvent {
+                    call: key,
+                    time: arrived_at,
+                    kind: TransportEventKind::AgentFrame {
+                        audio,
+                        position: None,
+                    },
+                }));
             }
             Reply::Reinvite { sequence } => {
                 let is_in_order = sequence > call.sequence;
@@ -407,6 +422,7 @@ impl Transport for Carrier<'_, '_> {
             reported_gateways: Vec::new(),
             sequence: 0,
             reporter: None,
+            transit_meter: TransitMeter::default(),
         };
         self.state.calls.insert(0, call);
         self.request_leg(0, zone, 1);

@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use kiln_bench::transport::CarrierPath;
 use kiln_client::CallCredentials;
 use kiln_gateway::core::{LegId, LegOutcome};
 use kiln_protocol::{Timestamp, ZONE_COUNT};
+
+use crate::Scenario;
 
 pub(crate) const LATENCY: Duration = Duration::from_micros(200);
 
@@ -65,6 +68,8 @@ pub(crate) struct CarrierNetwork {
     /// Each gateway's legs up to this id ended with a process.
     last_lost_ids: [LegId; ZONE_COUNT as usize],
     counter: u64,
+    /// In true time.
+    path: CarrierPath,
 }
 
 pub(crate) fn get_gateway_address(gateway: u32) -> SocketAddr {
@@ -80,6 +85,16 @@ fn pop_due<T>(inbox: &mut Inbox<T>, true_time: Timestamp) -> Option<(Timestamp, 
 }
 
 impl CarrierNetwork {
+    pub fn new(scenario: &Scenario) -> Self {
+        let period = Timestamp::ZERO..Timestamp::ZERO + 2 * scenario.fault_period;
+        let path = (scenario.workload.carrier_network.as_ref())
+            .map(|network| CarrierPath::draw(network, period, scenario.seed));
+        Self {
+            path: path.unwrap_or_default(),
+            ..Self::default()
+        }
+    }
+
     pub fn create_leg(&mut self, call: u64, gateway: u32) -> Leg {
         self.counter += 1;
         Leg {
@@ -90,11 +105,13 @@ impl CarrierNetwork {
     }
 
     pub fn send_request(&mut self, arrives_at: Timestamp, leg: Leg, request: Request) {
+        let arrives_at = self.path.uplink.get_arrival_time(arrives_at);
         self.counter += 1;
         self.requests[leg.gateway as usize].insert((arrives_at, self.counter), (leg, request));
     }
 
     pub fn send_reply(&mut self, arrives_at: Timestamp, leg: Leg, reply: Reply) {
+        let arrives_at = self.path.downlink.get_arrival_time(arrives_at);
         self.counter += 1;
         self.replies
             .insert((arrives_at, self.counter), (leg, reply));

@@ -1,9 +1,11 @@
 //! RTP for all calls of one transport, on shared sockets.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Result;
+use kiln_check::PacketTransit;
 use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
 use rtp_types::{RtpPacket, RtpPacketBuilder};
@@ -13,6 +15,7 @@ use crate::speech::KEY_PRESS_FRAMES;
 use crate::transport::delayed_socket::DelayedSocket;
 use crate::transport::rtcp::{PacketHeader, Reception, Reporter, SenderState};
 use crate::transport::timestamping::DatagramReader;
+use crate::transport::transit::TransitMeter;
 use crate::transport::{CallKey, CarrierLink, CarrierPath, DenseMap};
 
 /// The kernel's memory for about 500 ms of one call's packets.
@@ -34,6 +37,7 @@ struct Stream {
     /// The packets of this SSRC, including those that the line lost.
     packet_count: u32,
     reporter: Option<Box<Reporter>>,
+    transit_meter: TransitMeter,
     link: Arc<CarrierLink>,
     /// The highest sequence number received from `peer`.
     received_sequence_number: Option<u16>,
@@ -160,6 +164,7 @@ impl MediaSockets {
                 timestamp: rand::random(),
                 packet_count: 0,
                 reporter: None,
+                transit_meter: TransitMeter::default(),
                 link,
                 received_sequence_number: None,
                 key_press: None,
@@ -272,6 +277,26 @@ impl MediaSockets {
             stream.received_sequence_number = Some(sequence_number);
         }
         Some(step.max(1) as u32 - 1)
+    }
+
+    /// See [`TransitMeter::handle_packet`].
+    pub fn measure_transit(&mut self, key: CallKey, packet: &AgentPacket) -> Option<PacketTransit> {
+        let meter = &mut self.streams.get_mut(key.0)?.transit_meter;
+        meter.handle_packet(
+            packet.time,
+            packet.header.get_rtp_time()?,
+            packet.audio.is_some(),
+        )
+    }
+
+    pub fn count_sent_packets(&self) -> BTreeMap<IpAddr, u64> {
+        let mut counts = BTreeMap::new();
+        for socket in &self.sockets {
+            for (host, count) in socket.sent_counts.borrow().iter() {
+                *counts.entry(*host).or_default() += count;
+            }
+        }
+        counts
     }
 
     pub fn find_call(&self, socket_index: usize, source: SocketAddr) -> Option<CallKey> {

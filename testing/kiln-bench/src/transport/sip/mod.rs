@@ -5,7 +5,8 @@ mod message;
 mod network;
 mod recording;
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -379,6 +380,9 @@ impl SipTransport {
                         .events
                         .push(call, TransportEventKind::AgentPacketsLost(lost_count));
                 }
+                if let Some(transit) = self.network.media.measure_transit(call, &packet) {
+                    self.network.events.push_transit(call, packet.time, transit);
+                }
                 if let Some(audio) = packet.audio {
                     self.network
                         .events
@@ -471,6 +475,10 @@ impl Transport for SipTransport {
 impl NetworkTransport for SipTransport {
     fn set_dialled_number(&mut self, number: &str) {
         self.dialled_user = number.to_owned();
+    }
+
+    fn count_sent_packets(&self) -> BTreeMap<IpAddr, u64> {
+        self.network.media.count_sent_packets()
     }
 
     fn exchange_io(&mut self, _deadline: Timestamp) -> Result<()> {

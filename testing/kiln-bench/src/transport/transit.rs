@@ -1,0 +1,123 @@
+//! Measures how long a gateway's RTP packets were held on their way, from their timestamps.
+
+use std::time::Duration;
+
+use kiln_check::{MAX_SENDER_LAG, PacketTransit};
+use kiln_protocol::{FRAME_DURATION, Timestamp};
+
+const SAMPLE_US: i64 = 125;
+/// The fastest transit is forgotten at 100 ppm, which covers the difference in the clocks' rates.
+const DRIFT_DIVISOR: i64 = 10_000;
+
+#[derive(Clone, Copy, Debug)]
+struct Source {
+    ssrc: u32,
+    rtp_timestamp: u32,
+    /// The time that `rtp_timestamp` stands for, from the source's first packet.
+    sender_us: i64,
+    /// The least arrival time less `sender_us`, of the packets that are never sent ahead of their
+    /// time: silence, and the first after a gap.
+    min_transit_us: i64,
+    last_audio_us: Option<i64>,
+}
+
+/// Follows the packets of one call.
+#[derive(Clone, Debug, Default)]
+pub struct TransitMeter {
+    source: Option<Source>,
+    last_arrival: Timestamp,
+    is_last_audio_held: bool,
+}
+
+impl TransitMeter {
+    /// Returns the packet's transit, unless the history check has no use for it.
+    pub fn handle_packet(
+        &mut self,
+        arrival: Timestamp,
+        (ssrc, rtp_timestamp): (u32, u32),
+        has_audio: bool,
+    ) -> Option<PacketTransit> {
+        let arrival_interval = arrival - std::mem::replace(&mut self.last_arrival, arrival);
+        let previous = self.source.filter(|source| source.ssrc == ssrc);
+        let source = self.source.insert(previous.unwrap_or(Source {
+            ssrc,
+            rtp_timestamp,
+            sender_us: 0,
+            min_transit_us: arrival.as_micros() as i64,
+            last_audio_us: None,
+        }));
+        let step_us =
+            i64::from(rtp_timestamp.wrapping_sub(source.rtp_timestamp) as i32) * SAMPLE_US;
+        (source.rtp_timestamp, source.sender_us) = (rtp_timestamp, source.sender_us + step_us);
+        let transit_us = arrival.as_micros() as i64 - source.sender_us;
+        source.min_transit_us += step_us / DRIFT_DIVISOR;
+        let max_interval = FRAME_DURATION + MAX_SENDER_LAG;
+        let mut transit = PacketTransit::default();
+        match previous {
+            None => transit.sender_gap = arrival_interval.max(max_interval),
+            Some(_) if convert_micros(step_us) > max_interval => {
+                transit.sender_gap = convert_micros(step_us).max(arrival_interval)
+            }
+            Some(_) => {}
+        }
+        if !has_audio || !transit.sender_gap.is_zero() {
+            source.min_transit_us = source.min_transit_us.min(transit_us);
+        }
+        if !has_audio {
+            return (!transit.sender_gap.is_zero()).then_some(transit);
+        }
+        let excess = convert_micros(transit_us - source.min_transit_us);
+        transit.hold = excess.saturating_sub(MAX_SENDER_LAG);
+        transit.starts_talkspurt = (source.last_audio_us.replace(source.sender_us))
+            .is_none_or(|last_us| convert_micros(source.sender_us - last_us) >= max_interval);
+        let follows_held_audio =
+            std::mem::replace(&mut self.is_last_audio_held, !transit.hold.is_zero());
+        (follows_held_audio || self.is_last_audio_held || !transit.sender_gap.is_zero())
+            .then_some(transit)
+    }
+}
+
+fn convert_micros(microseconds: i64) -> Duration {
+    Duration::from_micros(microseconds.max(0) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the transit of the last of the audio `packets`, which follow a packet of silence.
+    /// Each has the milliseconds of its RTP timestamp and of its arrival.
+    fn measure_last_packet(packets: &[(u32, u64)]) -> PacketTransit {
+        let mut meter = TransitMeter::default();
+        let mut handle_packet = |(sender_ms, arrival_ms): (u32, u64), has_audio| {
+            let rtp_timestamp = (sender_ms * 8).wrapping_sub(200);
+            let arrival = Timestamp::from_millis(9000 + arrival_ms);
+            meter.handle_packet(arrival, (7, rtp_timestamp), has_audio)
+        };
+        assert!(!handle_packet((0, 0), false).unwrap().sender_gap.is_zero());
+        let transits: Vec<_> =
+            (packets.iter().map(|packet| handle_packet(*packet, true))).collect();
+        transits[packets.len() - 1].unwrap_or_default()
+    }
+
+    #[test]
+    fn packet_with_a_consecutive_timestamp_was_held_for_its_delay_beyond_the_senders_lag() {
+        let transit = measure_last_packet(&[(20, 20), (40, 240)]);
+        assert_eq!(transit.hold.as_millis(), 139);
+        assert!(!transit.starts_talkspurt && transit.sender_gap.is_zero());
+        assert!(measure_last_packet(&[(20, 20), (40, 99)]).hold.is_zero());
+    }
+
+    #[test]
+    fn packet_that_the_gateway_sent_after_its_own_pause_was_not_held() {
+        let transit = measure_last_packet(&[(20, 20), (220, 239)]);
+        assert!(transit.hold.is_zero() && transit.starts_talkspurt);
+        assert_eq!(transit.sender_gap.as_millis(), 219);
+    }
+
+    #[test]
+    fn audio_that_was_sent_ahead_does_not_make_later_packets_look_held() {
+        let packets = [(20, 1), (40, 1), (60, 1), (80, 1), (100, 150)];
+        assert!(measure_last_packet(&packets).hold.is_zero());
+    }
+}

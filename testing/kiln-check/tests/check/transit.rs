@@ -1,0 +1,226 @@
+//! Audio that was held between the carrier and a gateway is reported apart, and only on evidence.
+
+use std::time::Duration;
+
+use kiln_check::Exemption::{FramesHeldInTransit, FramesInLatePackets, SpeechHeldInTransit};
+use kiln_check::ViolationKey::{FramesLost, StaleAudio, TalkOvers};
+use kiln_check::{PacketTransit, Transport, WordKind};
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{LatePacket, LegStarted};
+
+use crate::history::*;
+use crate::violations::assert_key_on;
+
+/// The offer has 8 words, and the confirmation follows it in `agent_frames`.
+const OFFER_FRAME_COUNT: usize = 8 * WORD_FRAMES as usize;
+
+/// Holds the agent frames at `indexes` until the time of the caller's `release_frame`.
+fn hold_frames(history: &mut History, indexes: std::ops::Range<usize>, release_frame: u32) {
+    for frame in &mut history.agent_frames[indexes] {
+        frame.transit.hold = get_frame_time(release_frame) - frame.arrived_at;
+        frame.arrived_at = get_frame_time(release_frame);
+    }
+}
+
+fn cancel_offer(history: &mut History, frame: u32) {
+    history.records[3].frame_count = frame;
+    history.records[3].client_clock_us = history.get_client_clock(frame);
+}
+
+#[test]
+fn held_audio_is_stale_if_it_left_the_gateway_late() {
+    // The offer's last frame leaves at frame 179, and arrives 400 ms later.
+    for (cancellation_frame, expected) in [(174, None), (173, Some(StaleAudio))] {
+        let report = assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = true;
+            hold_frames(history, 75..OFFER_FRAME_COUNT, 199);
+            cancel_offer(history, cancellation_frame);
+        });
+        let expected_count = if expected.is_none() { 5 } else { 0 };
+        assert_eq!(
+            report.excused.get_count(FramesHeldInTransit),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn only_one_frame_can_be_held_without_a_network() {
+    for (first_index, expected) in [(79, None), (78, Some(StaleAudio))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            hold_frames(history, first_index..OFFER_FRAME_COUNT, 199);
+            cancel_offer(history, 179);
+        });
+    }
+}
+
+#[test]
+fn late_audio_without_evidence_of_a_hold_is_stale_on_any_network() {
+    assert_key_on(Transport::Carrier, Some(StaleAudio), |history| {
+        history.faults.has_carrier_network = true;
+        history.agent_frames[79].arrived_at = get_frame_time(199);
+        cancel_offer(history, 179);
+    });
+}
+
+#[test]
+fn held_start_is_a_talk_over_if_it_left_the_gateway_120_ms_into_speech() {
+    for (word_frame, expected) in [(596, None), (595, Some(TalkOvers))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = true;
+            (history.spoken_words).push(("also", word_frame, WordKind::Speech));
+            history.agent_frames[OFFER_FRAME_COUNT]
+                .transit
+                .starts_talkspurt = true;
+            hold_frames(history, OFFER_FRAME_COUNT..OFFER_FRAME_COUNT + 3, 603);
+        });
+    }
+}
+
+#[test]
+fn gap_is_a_restart_only_if_the_gateway_made_it() {
+    // Frames 20 to 27 of the confirmation arrive at the end of the caller's word.
+    for (restart_index, expected) in [
+        (None, None),
+        (Some(20), Some(TalkOvers)),
+        (Some(26), Some(TalkOvers)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = true;
+            for first_frame in [CONFIRMATION_FRAME + 10, CONFIRMATION_FRAME + 20] {
+                (history.spoken_words).push(("mm-hmm", first_frame, WordKind::Backchannel));
+            }
+            let indexes = OFFER_FRAME_COUNT + 20..OFFER_FRAME_COUNT + 28;
+            hold_frames(history, indexes, CONFIRMATION_FRAME + 28);
+            if let Some(index) = restart_index {
+                history.agent_frames[OFFER_FRAME_COUNT + index]
+                    .transit
+                    .starts_talkspurt = true;
+            }
+        });
+    }
+}
+
+#[test]
+fn speech_that_the_gateway_read_late_excuses_a_start_only_if_the_gateway_kept_sending() {
+    // The reply starts 200 ms into the caller's word.
+    for (has_network, read_frame, sender_gap_ms, expected) in [
+        (true, 605, 0, None),
+        (true, 605, 200, Some(TalkOvers)),
+        (true, 595, 0, Some(TalkOvers)),
+        (false, 605, 0, Some(TalkOvers)),
+    ] {
+        let report = assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = has_network;
+            (history.spoken_words).push(("also", 591, WordKind::Speech));
+            for frame in 591..read_frame {
+                history.logged_frames[frame as usize].client_clock_us =
+                    history.get_client_clock(read_frame);
+            }
+            history.agent_frames[0].transit.sender_gap = Duration::from_secs(1);
+            history.agent_frames[OFFER_FRAME_COUNT].transit = PacketTransit {
+                sender_gap: Duration::from_millis(sender_gap_ms),
+                ..Default::default()
+            };
+        });
+        let expected_count = u64::from(expected.is_none());
+        assert_eq!(
+            report.excused.get_count(SpeechHeldInTransit),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn cancellation_is_timed_by_its_own_leg_although_another_legs_clock_had_the_same_value() {
+    // From frame 100, the call is on a gateway whose clock is 1.5 s behind. The offer ends at frame 179.
+    for (cancellation_frame, expected) in [(175, None), (170, Some(StaleAudio))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            // Jitter makes the checker keep the clock of one of the last frames of the first leg.
+            history.logged_frames[98].client_clock_us += 40_000;
+            for frame in &mut history.logged_frames[100..] {
+                (frame.leg, frame.sequence) = (1, frame.sequence - 100);
+                frame.client_clock_us -= 1_500_000;
+            }
+            cancel_offer(history, cancellation_frame);
+            // The controller's clock value follows a pause of the gateway.
+            history.records[3].frame_count -= 3;
+            let started = LegStarted {
+                leg: 1,
+                is_continuous: Some(true),
+                ..Default::default()
+            };
+            history.add_record(100, Kind::LegStarted(started));
+            history.records.sort_by_key(|record| record.frame_count);
+            for record in history
+                .records
+                .iter_mut()
+                .filter(|record| record.frame_count >= 100)
+            {
+                record.client_clock_us -= 1_500_000;
+            }
+        });
+    }
+}
+
+#[test]
+fn late_packet_stands_for_a_frame_only_with_its_audio_and_a_logged_gap() {
+    for (stored_frame, flags, expected) in [
+        (900, CallerFrame::LOST, None),
+        (901, CallerFrame::LOST, Some(FramesLost)),
+        (900, CallerFrame::SUPPRESSED, Some(FramesLost)),
+    ] {
+        let report = assert_key_on(Transport::Carrier, expected, |history| {
+            history.logged_frames[900].flags = flags;
+            let audio = history.sent_frames[stored_frame].unwrap().to_vec().into();
+            history.add_record(
+                905,
+                Kind::LatePacket(LatePacket {
+                    source: 0,
+                    sequence: 900,
+                    audio,
+                }),
+            );
+        });
+        let expected_count = u64::from(expected.is_none());
+        assert_eq!(
+            report.excused.get_count(FramesInLatePackets),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn missing_frame_awaits_reconciliation_only_if_flagged_as_the_networks_loss() {
+    for (flags, expected_count) in [
+        (CallerFrame::LOST, 1),
+        (CallerFrame::LOST | CallerFrame::CLIENT_LOSS, 0),
+        (CallerFrame::SUPPRESSED, 0),
+    ] {
+        let mut history = History::new(Transport::Carrier);
+        history.logged_frames[900].flags = flags;
+        let (findings, _) = history.build_findings();
+        assert_eq!(findings.violations.counts[&FramesLost], 1);
+        assert_eq!(
+            findings.unreceived_frames.values().sum::<u64>(),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn time_to_silence_counts_from_the_decision_to_stop() {
+    let mut history = History::new(Transport::Carrier);
+    cancel_offer(&mut history, 190);
+    let stop_clock_us = history.get_client_clock(177);
+    let Some(Kind::EpochRaised(raised)) = &mut history.records[3].kind else {
+        panic!("record 3 cancels the offer");
+    };
+    raised.stop_clock_us = Some(stop_clock_us);
+    let (findings, _) = history.build_findings();
+    assert_eq!(
+        findings.timings.stops_to_silence,
+        [Duration::from_millis(40)]
+    );
+}
