@@ -2,15 +2,16 @@
 
 use bytes::Bytes;
 use kiln_protocol::frame::AgentFrame;
+use kiln_protocol::ingest::SetFence;
 use kiln_protocol::record::{CloseReason, Record};
 use kiln_protocol::sequence::Append;
 use kiln_protocol::{Epoch, Timestamp};
 
-use crate::{Metrics, Prompts, Receipt, RequestId, Settings, StageRequest};
+use crate::{Metrics, Prompts, Receipt, RequestId, Settings, StageRequest, Stamp};
 
 /// Inputs and output buffers that all calls of one host share.
 ///
-/// The host sets `now`, `stream` and `client_clock_us` before each input and drains `frames` and
+/// The host sets `now` and the client's fields before each input and drains `frames` and
 /// `outputs` after it.
 #[derive(Debug, Default)]
 pub struct Context {
@@ -21,6 +22,10 @@ pub struct Context {
     /// The newest client clock value up to which the call's input has been handled, including the
     /// input being passed. It stamps agent frames and records.
     pub client_clock_us: u64,
+    /// When that value arrived. `None` stands for `now`.
+    pub client_heard_at: Option<Timestamp>,
+    /// The client has announced the long fence.
+    pub has_long_fence: bool,
     /// The last time that the host was paused or had no log quorum, which explains a silent client.
     pub last_outage_at: Timestamp,
     /// The state of the worker pools.
@@ -35,6 +40,15 @@ pub struct Context {
     pub outputs: Vec<Output>,
     /// Totals over all calls.
     pub metrics: Metrics,
+}
+
+impl Context {
+    pub(crate) fn get_stamp(&self) -> Stamp {
+        Stamp {
+            clock: Timestamp::from_micros(self.client_clock_us),
+            received_at: self.client_heard_at.unwrap_or(self.now),
+        }
+    }
 }
 
 /// How much optional work the worker pools can take.
@@ -70,6 +84,8 @@ pub enum Output {
     },
     /// Tell the client to discard the agent frames that it has not played.
     Pause,
+    /// Grant or revoke the client's long fence. Pass its answer to [`crate::Call::handle_fence_confirmation`].
+    SetFence(SetFence),
     /// Send a request to a worker. Answer with [`crate::Call::handle_response`] or
     /// [`crate::Call::handle_request_failure`].
     Start(Box<StageRequest>),

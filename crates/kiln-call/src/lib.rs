@@ -10,7 +10,7 @@
 //! | `policy` | Decide how long a pause must be to end the turn |
 //! | `history`, `heard`, `due_prompt` | The state that the log records imply |
 //! | `commit` | The proof of durability that audio and tool requests need |
-//! | `playout` | Pace the agent's audio |
+//! | `playout` | Send the agent's audio, and track the client's fence |
 //! | `consent` | Follow each request for consent to its outcome |
 //! | `actions` | Send and retry tool requests |
 //! | `call` | Coordinate these after each input |
@@ -39,6 +39,7 @@ pub use call::{Call, RestoredLog};
 pub use commit::{CommittedAction, Receipt};
 pub use context::{Context, LoadHint, Output};
 pub use metrics::Metrics;
+pub use playout::{FenceTracker, Stamp};
 pub use prompts::{Prompt, PromptKind, Prompts};
 pub use request::{RequestBody, RequestId, StageRequest};
 pub use settings::{Settings, SettingsError, SpeculationMode, SynthesisMode};

@@ -44,6 +44,8 @@ define_metrics! {
     stage_failures,
     /// Times that playout went back to the client's position.
     rewinds,
+    /// Cancellations that waited for the client to leave the long fence.
+    deferred_raises,
     /// Tool requests without a known outcome.
     action_retries,
     /// Appends to the sequence of a business key that got no answer in time.

@@ -4,8 +4,8 @@ use kiln_protocol::ingest::{Attach, Open, Resume, SourceKind, client_control};
 use kiln_protocol::{FRAME_DURATION, Timestamp, prefetch_bytes};
 use smallvec::SmallVec;
 
-use crate::fence::PlayoutFence;
 use crate::lease::Lease;
+use crate::playout_queue::PlayoutQueue;
 use crate::retention::{FrameQueue, Retention};
 use crate::{CallCredentials, ClientMetrics};
 
@@ -63,12 +63,16 @@ pub(crate) struct Call {
     pub leg: Option<u16>,
     pub is_closing: bool,
     pub is_playout_stopped: bool,
+    /// The call is in the playout timer.
+    pub is_scheduled: bool,
     /// No frame has been acknowledged since the call left a controller.
     pub is_failing_over: bool,
     /// Controls to resend after a resume, each with the sequence number of the following frame.
     /// The acknowledgement of that frame shows that the control was handled.
     pub unacknowledged_controls: Vec<(u32, client_control::Kind)>,
-    pub fence: PlayoutFence,
+    /// Since when the fence has held the next agent frame, on the link monitor's clock.
+    pub held_since: Option<Timestamp>,
+    pub playout: PlayoutQueue,
     pub unacknowledged_frames: FrameQueue,
     pub identity: Identity,
     /// Present while the source is the owner, as far as this client knows. Only the owner moves the call.
@@ -99,7 +103,9 @@ impl Call {
             is_playout_stopped: false,
             pending_move: Move::None,
             detached_route: None,
-            fence: PlayoutFence::default(),
+            is_scheduled: false,
+            held_since: None,
+            playout: PlayoutQueue::default(),
             waiting_since: now,
             stalled_since: now,
             lease: Lease::default(),
@@ -111,6 +117,11 @@ impl Call {
 
     pub fn is_admitted(&self) -> bool {
         matches!(self.identity, Identity::Admitted(_))
+    }
+
+    /// Returns whether the caller waits for agent audio that was late.
+    pub fn is_playout_held(&self) -> bool {
+        self.held_since.is_some() || self.playout.is_rewinding()
     }
 
     /// Returns whether a close or a transfer failure is in flight, so that an `EndCall` is a repeat.
@@ -175,8 +186,8 @@ impl Call {
                     acknowledged_count: Some(
                         self.next_sequence - self.unacknowledged_frames.len() as u32,
                     ),
-                    played_epoch: self.fence.played_epoch,
-                    played_frame_count: self.fence.played_frame_count,
+                    played_epoch: self.playout.played_epoch,
+                    played_frame_count: self.playout.played_frame_count,
                     ..Default::default()
                 })
             }

@@ -5,13 +5,14 @@ mod downlink;
 mod failover;
 mod health;
 mod placement;
+mod playout;
 mod sources;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kiln_liveness::LinkMonitor;
-use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
+use kiln_protocol::frame::{CallerFrame, SILENCE};
 use kiln_protocol::ingest::{Close, GatewayReport, Open, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::{CloseReason, LatePacket};
 use kiln_protocol::{Audio, Timestamp};
@@ -19,9 +20,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use slab::Slab;
 
-use crate::call::{Call, Identity, Route, State};
+use crate::call::{Call, Identity, State};
 use crate::connection::Connection;
-use crate::playout_buffer::{PlayoutBuffer, QueuedFrame};
+use crate::playout_timer::PlayoutTimer;
 use crate::retention::Retention;
 use crate::{CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings, RESUME_TIMEOUT};
 
@@ -50,7 +51,9 @@ pub struct Client<Id> {
     monitor: LinkMonitor,
     retention: Retention,
     outputs: VecDeque<Output>,
-    playout_buffer: PlayoutBuffer,
+    playout_timer: PlayoutTimer,
+    /// The latest `now` of [`Self::poll_uplink`].
+    input_read_at: Timestamp,
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
@@ -81,11 +84,13 @@ impl<Id: Copy + Eq> Client<Id> {
             connections: Slab::new(),
             retention: Retention::default(),
             outputs: VecDeque::new(),
-            playout_buffer: PlayoutBuffer::default(),
+            playout_timer: PlayoutTimer::default(),
+            input_read_at: Timestamp::ZERO,
             metrics: ClientMetrics::default(),
             rng,
             last_scan_at: Timestamp::ZERO,
-            monitor: LinkMonitor::new(failover::CONTROLLER_TIMEOUT),
+            monitor: LinkMonitor::new(failover::CONTROLLER_TIMEOUT)
+                .with_lateness_timeout(failover::LATENESS_TIMEOUT),
             scan_count: 0,
 
             next_report_at: Timestamp::ZERO,
@@ -161,11 +166,14 @@ impl<Id: Copy + Eq> Client<Id> {
             flags,
             keypad,
             client_clock_us: received_at.as_micros(),
-            played_epoch: call.fence.played_epoch,
-            played_frame_count: call.fence.played_frame_count,
+            played_epoch: call.playout.played_epoch,
+            played_frame_count: call.playout.played_frame_count,
             audio: *audio,
         };
         call.next_sequence += 1;
+        if call.is_scheduled {
+            call.playout.fence.record_caller_frame(&frame);
+        }
         self.retention
             .push_frame(&mut call.unacknowledged_frames, &frame, now);
         if let State::Attached(route) = call.state {
@@ -249,14 +257,6 @@ impl<Id: Copy + Eq> Client<Id> {
         self.set_playout_stopped(handle, true);
     }
 
-    /// Drops the call's agent audio while `is_stopped`. Set it when the caller cannot hear that
-    /// audio, because each `AgentFrame` event counts as heard.
-    pub fn set_playout_stopped(&mut self, handle: CallHandle, is_stopped: bool) {
-        if let Some(call) = self.calls.get_mut(handle.index()) {
-            call.is_playout_stopped = is_stopped;
-        }
-    }
-
     /// Leaves the call open for another client to adopt, and discards unacknowledged frames.
     pub fn abandon_call(&mut self, handle: CallHandle) {
         if self.calls.contains(handle.index()) {
@@ -288,44 +288,10 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
-    #[inline]
-    fn poll_agent_frame(&mut self, now: Timestamp) -> Option<ClientEvent> {
-        loop {
-            let QueuedFrame {
-                call,
-                connection_index,
-                frame,
-                ..
-            } = self.playout_buffer.pop_due_frame(now)?;
-            let route = Route {
-                connection_index,
-                stream: frame.stream,
-            };
-            if self.check_agent_frame(now, call, route, &frame) {
-                let AgentFrame {
-                    epoch,
-                    index,
-                    audio,
-                    ..
-                } = frame;
-                return Some(ClientEvent::AgentFrame {
-                    call,
-                    epoch,
-                    index,
-                    audio,
-                });
-            }
-        }
-    }
-
-    /// Iterates over the calls of the next agent frames, so that their state can be prefetched.
-    #[inline]
-    pub fn iter_next_played_calls(&self) -> impl Iterator<Item = CallHandle> + Clone {
-        self.playout_buffer.iter_next_calls()
-    }
-
     /// Returns the next batch or heartbeat that is due. Send the batches of a connection in order.
+    /// Every caller frame that arrived before `now` must have been sent.
     pub fn poll_uplink(&mut self, now: Timestamp) -> Option<(Id, Uplink)> {
+        self.input_read_at = self.input_read_at.max(now);
         let batch_interval = self.settings.batch_interval;
         self.connections.iter_mut().find_map(|(_, connection)| {
             let mut uplink = connection.poll_uplink(now, batch_interval)?;
@@ -341,7 +307,7 @@ impl<Id: Copy + Eq> Client<Id> {
             .iter()
             .map(|(_, connection)| connection.get_send_deadline(self.settings.batch_interval))
             .fold(
-                scan_deadline.min(self.playout_buffer.get_deadline()),
+                scan_deadline.min(self.playout_timer.get_deadline()),
                 Timestamp::min,
             )
     }
@@ -386,7 +352,6 @@ impl<Id: Copy + Eq> Client<Id> {
     }
 
     fn remove_call(&mut self, handle: CallHandle) {
-        self.playout_buffer.discard_frames(handle);
         let mut call = self.calls.remove(handle.index());
         self.retention
             .gather_frames(&mut call.unacknowledged_frames);

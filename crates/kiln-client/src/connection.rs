@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::BytesMut;
 use kiln_liveness::Load;
 use kiln_protocol::frame::{CallerFrame, UplinkFrame};
-use kiln_protocol::ingest::{ClientControl, ClientReport, Uplink, client_control};
+use kiln_protocol::ingest::{
+    ClientControl, ClientReport, FenceConfirmation, Uplink, client_control,
+};
 use kiln_protocol::{Timestamp, prefetch_bytes};
 use slab::Slab;
 use zerocopy::IntoBytes;
@@ -28,6 +30,8 @@ pub(crate) struct Connection<Id> {
     /// The former call of each detached stream, whose acknowledgements still count.
     pub detached_calls: BTreeMap<u32, CallHandle>,
     pub last_received_at: Timestamp,
+    /// See `Downlink::stamp_us`.
+    pub stamp: Option<Timestamp>,
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
     pub is_draining: bool,
@@ -49,6 +53,7 @@ pub(crate) struct Connection<Id> {
     /// Streams that become free once the pending batch, which may still name them, is sent.
     released_streams: Vec<u32>,
     controls: Vec<ClientControl>,
+    confirmations: Vec<FenceConfirmation>,
     frames: BytesMut,
     full_batches: VecDeque<Uplink>,
     last_sent_at: Timestamp,
@@ -62,6 +67,7 @@ impl<Id> Connection<Id> {
             streams: Slab::new(),
             detached_calls: BTreeMap::new(),
             last_received_at: now,
+            stamp: None,
             free_call_count: u32::MAX,
             is_draining: false,
             is_overloaded: false,
@@ -78,6 +84,7 @@ impl<Id> Connection<Id> {
             report: None,
             released_streams: Vec::new(),
             controls: Vec::new(),
+            confirmations: Vec::new(),
             frames: BytesMut::new(),
             full_batches: VecDeque::new(),
             last_sent_at: now,
@@ -109,6 +116,10 @@ impl<Id> Connection<Id> {
         self.split_full_batch();
     }
 
+    pub fn push_confirmation(&mut self, stream: u32, serial: u32) {
+        (self.confirmations).push(FenceConfirmation { stream, serial });
+    }
+
     /// Appends `frames` to a single batch, so that the controller never sees half of a backlog.
     #[inline]
     pub fn push_frames<'a>(
@@ -128,7 +139,7 @@ impl<Id> Connection<Id> {
     pub fn get_send_deadline(&self, batch_interval: Duration) -> Timestamp {
         let interval = if !self.controls.is_empty() || !self.full_batches.is_empty() {
             Duration::ZERO
-        } else if !self.frames.is_empty() {
+        } else if !self.frames.is_empty() || !self.confirmations.is_empty() {
             batch_interval
         } else if !self.streams.is_empty() {
             ACTIVE_HEARTBEAT_INTERVAL
@@ -167,6 +178,8 @@ impl<Id> Connection<Id> {
             controls: std::mem::take(&mut self.controls),
             frames: self.frames.split().freeze(),
             downlink_age_us: Some((self.last_sent_at - self.last_received_at).as_micros() as u64),
+            has_long_fence: Some(true),
+            fence_confirmations: std::mem::take(&mut self.confirmations),
             report: self.report.take(),
             refused_callers: std::mem::take(&mut self.refused_callers),
             ..Default::default()

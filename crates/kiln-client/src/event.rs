@@ -159,8 +159,10 @@ pub struct ClientMetrics {
     pub rebalance_count: u64,
     /// Agent frames that passed the fence.
     pub played_frame_count: u64,
-    /// Agent frames dropped as cancelled, late or out of order.
+    /// Agent frames that arrived for a call that could not play them.
     pub dropped_frame_count: u64,
+    /// Times that the fence or the lease held a frame that was due.
+    pub hold_count: u64,
     /// Requests to resend audio.
     pub rewind_count: u64,
 }
@@ -173,6 +175,7 @@ impl ClientMetrics {
             ("rebalances", self.rebalance_count),
             ("agent_frames_played", self.played_frame_count),
             ("agent_frames_dropped", self.dropped_frame_count),
+            ("playout_holds", self.hold_count),
             ("rewinds", self.rewind_count),
         ];
         status

@@ -1,73 +1,80 @@
-//! The last fence: only the next frame of the live epoch plays, and only with a recent stamp.
+//! The last fence: how old a stamp may be when an agent frame plays.
 
-use kiln_protocol::Epoch;
-use kiln_protocol::ingest::Rewind;
+use std::time::Duration;
 
-/// The fence's decision on one agent frame.
-#[derive(Debug, PartialEq)]
-pub(crate) enum Verdict {
-    Play,
-    Drop,
-    /// Drop the frame and ask the controller to continue from the playout position.
-    Rewind(Rewind),
+use kiln_audio::detector::measure_frame_level;
+use kiln_protocol::Timestamp;
+use kiln_protocol::frame::{CallerFrame, LONG_FENCE_AGE, SHORT_FENCE_AGE};
+use kiln_protocol::ingest::SoundThresholds;
+
+/// The short fence applies once the caller's input has been unread for this long. So no frame
+/// plays under the long fence much later than the clock of the next `Uplink`.
+const MAX_UNREAD_DURATION: Duration = Duration::from_millis(40);
+
+/// One call's stamp, and what decides between the two fence ages.
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+pub struct Fence {
+    stamp: Timestamp,
+    /// Present while the controller grants the long fence.
+    thresholds: Option<SoundThresholds>,
+    /// When the last caller frame arrived that was flagged for audio that starts.
+    start_flagged_at: Timestamp,
+    /// The same for audio that continues.
+    continuation_flagged_at: Timestamp,
 }
 
-/// One call's playout position and lowest live epoch.
-#[derive(Debug, Default)]
-pub(crate) struct PlayoutFence {
-    pub played_epoch: Epoch,
-    pub played_frame_count: u32,
-    live_epoch: Epoch,
-    /// The last rewind sent. Frames that were in flight behind a dropped one do not repeat it.
-    requested_rewind: Option<Rewind>,
-}
-
-impl PlayoutFence {
-    /// Raises the lowest live epoch. Returns whether that cancelled the epoch that played last.
-    pub fn raise_epoch(&mut self, epoch: Epoch) -> bool {
-        let was_playing = self.played_frame_count > 0 && self.played_epoch == self.live_epoch;
-        self.live_epoch = self.live_epoch.max(epoch);
-        was_playing && self.played_epoch < self.live_epoch
+impl Fence {
+    /// Records that the controller had handled the input up to `stamp`, and had not recalled the queued audio.
+    #[inline]
+    pub fn renew_stamp(&mut self, stamp: Timestamp) {
+        self.stamp = self.stamp.max(stamp);
     }
 
-    /// Returns whether the live epoch waits for a frame that was dropped.
-    pub fn is_rewinding(&self) -> bool {
-        self.requested_rewind == Some(self.find_next_frame())
+    /// Grants the long fence, or with `None` revokes it.
+    pub fn set_thresholds(&mut self, thresholds: Option<SoundThresholds>) {
+        self.thresholds = thresholds;
     }
 
-    fn find_next_frame(&self) -> Rewind {
-        let is_playing = self.live_epoch == self.played_epoch;
-        Rewind {
-            epoch: self.live_epoch,
-            next_index: if is_playing {
-                self.played_frame_count
-            } else {
-                0
-            },
+    /// Flags `frame` if it has a key, a gap, a hold or a sound that may stop the agent's audio.
+    #[inline]
+    pub fn record_caller_frame(&mut self, frame: &CallerFrame) {
+        let Some(thresholds) = self.thresholds else {
+            return;
+        };
+        let level = match frame.keypad != 0 || frame.has_flag(CallerFrame::ON_HOLD) {
+            true => u32::MAX,
+            false => measure_frame_level(&frame.audio).into(),
+        };
+        // A loss may hide the start of her speech, but stops no audio that is playing.
+        let has_loss = frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
+        let received_at = Timestamp::from_micros(frame.client_clock_us);
+        if has_loss || level >= thresholds.start_level {
+            self.start_flagged_at = self.start_flagged_at.max(received_at);
+        }
+        if level >= thresholds.continuation_level {
+            self.continuation_flagged_at = self.continuation_flagged_at.max(received_at);
         }
     }
 
-    /// Forgets a rewind that was sent to a previous controller.
-    pub fn clear_rewind(&mut self) {
-        self.requested_rewind = None;
-    }
-
-    /// Decides on frame `index` of `epoch`, and advances the position if it plays.
-    pub fn check_frame(&mut self, epoch: Epoch, index: u32, is_on_time: bool) -> Verdict {
-        if epoch < self.live_epoch {
-            return Verdict::Drop;
-        }
-        self.live_epoch = epoch;
-        let rewind @ Rewind { next_index, .. } = self.find_next_frame();
-        if index == next_index && is_on_time {
-            self.played_epoch = epoch;
-            self.played_frame_count = index + 1;
-            return Verdict::Play;
-        }
-        if index < next_index || (index > next_index && self.requested_rewind == Some(rewind)) {
-            return Verdict::Drop;
-        }
-        self.requested_rewind = Some(rewind);
-        Verdict::Rewind(rewind)
+    /// Returns whether a frame may play at `now`, with the caller's input read up to `input_read_at`.
+    #[inline]
+    pub(crate) fn allows_frame(
+        &self,
+        now: Timestamp,
+        input_read_at: Timestamp,
+        is_start: bool,
+    ) -> bool {
+        let flagged_at = match is_start {
+            true => self.start_flagged_at,
+            false => self.continuation_flagged_at,
+        };
+        let is_long = self.thresholds.is_some()
+            && flagged_at < self.stamp
+            && now - input_read_at <= MAX_UNREAD_DURATION;
+        let max_age = match is_long {
+            true => LONG_FENCE_AGE,
+            false => SHORT_FENCE_AGE,
+        };
+        now - self.stamp <= max_age
     }
 }

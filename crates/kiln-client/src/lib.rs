@@ -12,11 +12,14 @@ mod driver;
 mod event;
 mod fence;
 mod lease;
-mod playout_buffer;
+mod playout_queue;
+mod playout_timer;
 mod retention;
 mod settings;
 
 pub use client::Client;
 pub use driver::ClientDriver;
 pub use event::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, Invitation};
+pub use fence::Fence;
+pub use playout_queue::PlayoutQueue;
 pub use settings::{ClientSettings, MAX_STAMP_AGE, RESUME_TIMEOUT};

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-/// The age of a stamp above which an agent frame is not played.
-pub const MAX_STAMP_AGE: Duration = Duration::from_millis(80);
+pub use kiln_protocol::frame::SHORT_FENCE_AGE as MAX_STAMP_AGE;
 
 /// The longest outage that a call survives. After it, a call is stalled.
 pub const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
@@ -13,8 +12,6 @@ pub const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ClientSettings {
     /// The minimum time between batches on one connection. Control messages do not wait for it.
     pub batch_interval: Duration,
-    /// How far ahead of real time the user plays audio. It is subtracted from [`MAX_STAMP_AGE`].
-    pub playout_lead: Duration,
     /// The time after which an open that no controller has answered counts as refused.
     /// A controller lets an open ring for up to 5 s.
     pub open_timeout: Duration,
@@ -29,7 +26,6 @@ impl Default for ClientSettings {
     fn default() -> Self {
         Self {
             batch_interval: Duration::from_millis(4),
-            playout_lead: Duration::ZERO,
             open_timeout: Duration::from_secs(6),
             // The failover follows the outage.
             resume_timeout: RESUME_TIMEOUT + Duration::from_secs(2),

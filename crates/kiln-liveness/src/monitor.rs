@@ -70,7 +70,7 @@ struct Link {
     heard_at: Option<Timestamp>,
     is_up: bool,
     late_since: Option<Timestamp>,
-    /// The last time that the link was unhealthy, or late for longer than the silence timeout.
+    /// The last time that the link was unhealthy, or late for longer than `lateness_timeout`.
     unhealthy_at: Timestamp,
     added_at: Timestamp,
     /// Until this time, the peer has recently been silent or late by itself, outside a grace period.
@@ -107,6 +107,8 @@ impl Link {
 /// Call [`Self::update_links`] at least every 50 ms, after handling the messages that have arrived.
 pub struct LinkMonitor {
     silence_timeout: Duration,
+    /// A peer that has been late for this long is not stable.
+    lateness_timeout: Duration,
     tolerates_stalls: bool,
     links: Vec<Option<Link>>,
     /// The latest `now`, less `paused_duration`.
@@ -128,6 +130,7 @@ impl LinkMonitor {
     pub fn new(silence_timeout: Duration) -> Self {
         Self {
             silence_timeout,
+            lateness_timeout: silence_timeout,
             tolerates_stalls: false,
             links: Vec::new(),
             clock: Timestamp::ZERO,
@@ -144,6 +147,12 @@ impl LinkMonitor {
     /// Moving work between such peers would interrupt it again and again.
     pub fn with_stall_tolerance(mut self) -> Self {
         self.tolerates_stalls = true;
+        self
+    }
+
+    /// Sets how long a peer's messages may be late before it is not stable. The default is the silence timeout.
+    pub fn with_lateness_timeout(mut self, lateness_timeout: Duration) -> Self {
+        self.lateness_timeout = lateness_timeout;
         self
     }
 
@@ -274,12 +283,12 @@ impl LinkMonitor {
             if link.is_up
                 && !is_in_grace_period
                 && (silence >= self.silence_timeout / 2
-                    || link.is_late_for(self.silence_timeout, clock))
+                    || link.is_late_for(self.lateness_timeout, clock))
             {
                 link.erratic_until = clock + STABLE_DURATION;
             }
             if silence >= self.silence_timeout
-                || link.is_late_for(self.silence_timeout, clock)
+                || link.is_late_for(self.lateness_timeout, clock)
                 || link.get_avoidance_reason(clock).is_some()
             {
                 link.unhealthy_at = clock;

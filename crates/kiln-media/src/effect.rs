@@ -40,8 +40,9 @@ pub enum Effect {
     Announce(Route, SourceState),
     /// Send the stream's terminal message and free the stream.
     Release(Route, controller_control::Kind),
-    /// No source can play the agent's audio.
-    SuspendPlayout,
+    /// No source can play the agent's audio. Recall it from the route that played, if that still
+    /// exists, and call [`crate::MediaPaths::set_silence_time`]. Apply it before the other effects of the same input.
+    SuspendPlayout(Option<Route>),
     /// The owner, whose position is `played`, can play. `is_new_owner` if another source played last.
     ResumePlayout {
         played: PlayoutPosition,

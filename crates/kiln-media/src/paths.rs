@@ -207,11 +207,19 @@ impl MediaPaths {
         self.feed_route.filter(|_| self.is_playing)
     }
 
-    /// Returns the route for agent frames that are sent at `now`.
+    /// Returns the route for agent frames. The owner keeps its role until [`Self::set_silence_time`].
     #[inline]
-    pub fn record_playout(&mut self, now: Timestamp) -> Option<Route> {
+    pub fn record_playout(&mut self) -> Option<Route> {
         self.get_playout_route()
-            .inspect(|_| self.ownership.played_at = now)
+            .inspect(|_| self.ownership.silent_at = Timestamp::MAX)
+    }
+
+    /// Records when the audio that was recalled at [`Effect::SuspendPlayout`] can no longer play.
+    pub fn set_silence_time(&mut self, silent_at: Timestamp) {
+        if !self.is_playing {
+            self.ownership.silent_at = silent_at;
+            self.deadline = Timestamp::ZERO;
+        }
     }
 
     /// Returns when [`Self::advance`] is next due.
@@ -384,8 +392,14 @@ impl MediaPaths {
         ownership.candidate.take_if(|_| self.line != Line::Open);
         merger.set_candidate(ownership.candidate);
         if let Some(source) = ownership.candidate {
-            self.deadline =
-                ownership.promote_candidate(now, source, &mut self.next_number, merger, effects);
+            self.deadline = ownership.promote_candidate(
+                now,
+                source,
+                sources,
+                &mut self.next_number,
+                merger,
+                effects,
+            );
         }
     }
 
@@ -410,8 +424,8 @@ impl MediaPaths {
                     is_new_owner: std::mem::replace(&mut self.played_source, feed) != feed,
                 })
             }
-            None if previous.is_some() => effects.push(Effect::SuspendPlayout),
-            _ => {}
+            None => effects.extend(previous.map(|(_, route)| Effect::SuspendPlayout(route))),
+            Some(_) => {}
         }
     }
 

@@ -26,6 +26,12 @@ pub const FRAME_DURATION: Duration = Duration::from_millis(20);
 /// How long a gateway may play after a clock value of its own that preceded a round of the log's quorum.
 pub const PLAYOUT_LEASE: Duration = Duration::from_millis(500);
 
+/// The age of a stamp above which an agent frame does not play under the short fence.
+pub const SHORT_FENCE_AGE: Duration = Duration::from_millis(80);
+
+/// The same under the long fence, which a controller must revoke before it cancels the audio.
+pub const LONG_FENCE_AGE: Duration = Duration::from_millis(500);
+
 /// One frame of μ-law samples.
 pub type Audio = [u8; FRAME_BYTES];
 

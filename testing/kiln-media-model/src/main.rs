@@ -1,7 +1,9 @@
-//! Model checks of the media paths. `input` and `ownership` run the production code of `kiln-media`.
+//! Model checks of the media paths. `input` and `ownership` run the production code of `kiln-media`,
+//! and `fence` that of `kiln-client` and `kiln-call`.
 //!
-//! Usage: `kiln-media-model [DEPTH]`, where `DEPTH` limits the steps in an execution of `ownership`. The others are exhaustive.
+//! Usage: `kiln-media-model [DEPTH]`, where `DEPTH` limits the steps in an execution of `fence` or `ownership`. The others are exhaustive.
 
+mod fence;
 mod input;
 mod log;
 mod ownership;
@@ -14,17 +16,18 @@ use std::process::ExitCode;
 
 use stateright::{Expectation, Model};
 
-/// Checks `model` up to `depth` steps. Without an `expected_violation`, every safety property must hold
+/// Checks `model` up to `depth` steps. Without `expected_violations`, every safety property must hold
 /// and every coverage property must be reached. Returns whether the result is as expected.
 fn check_model<M>(
     name: &str,
     model: M,
     depth: usize,
-    expected_violation: Option<&'static str>,
+    expected_violations: impl IntoIterator<Item = &'static str>,
 ) -> bool
 where
     M: Model<State: Clone + Hash + Sync, Action: Clone + Debug + Send + Sync> + Sync,
 {
+    let expected_violations: Vec<_> = expected_violations.into_iter().collect();
     let properties = model.properties();
     let result = search::search_model(&model, depth);
     println!("{name}: {} states", result.state_count);
@@ -32,11 +35,11 @@ where
     for property in properties {
         let trace = result.traces.get(property.name);
         let needs_trace = match property.expectation {
-            Expectation::Always => expected_violation == Some(property.name),
-            _ if expected_violation.is_some() => continue,
+            Expectation::Always => expected_violations.contains(&property.name),
+            _ if !expected_violations.is_empty() => continue,
             _ => true,
         };
-        if trace.is_some() != needs_trace || expected_violation == Some(property.name) {
+        if trace.is_some() != needs_trace || expected_violations.contains(&property.name) {
             println!("  {}: {trace:?}", property.name);
         }
         is_expected &= trace.is_some() == needs_trace;
@@ -52,7 +55,9 @@ fn main() -> ExitCode {
         eprintln!("usage: kiln-media-model [DEPTH]");
         return ExitCode::from(2);
     };
-    let is_expected =
-        input::check_variants() & ownership::check_variants(depth) & signalling::check_variants();
+    let is_expected = input::check_variants()
+        & fence::check_variants(depth)
+        & ownership::check_variants(depth)
+        & signalling::check_variants();
     ExitCode::from(u8::from(!is_expected))
 }

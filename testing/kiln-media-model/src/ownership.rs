@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kiln_media::{Attachment, Effect, GatewayHealth, Gateways, MediaPaths, Route};
 use kiln_protocol::Timestamp;
-use kiln_protocol::frame::PLAYOUT_LEASE;
+use kiln_protocol::frame::{LONG_FENCE_AGE, PLAYOUT_LEASE, SHORT_FENCE_AGE};
 use kiln_protocol::ingest::SourceKind;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{CloseReason, LineClosed, SourceStarted};
@@ -16,7 +16,8 @@ use stateright::{Model, Property};
 use crate::check_model;
 use crate::log::{Log, build_frame};
 
-const MAX_STAMP_AGE: Duration = Duration::from_millis(80);
+/// The controller's wait after an unconfirmed revocation, which the `fence` model checks.
+const RECALL_WAIT: Duration = Duration::from_millis(550);
 const START: Timestamp = Timestamp::from_millis(10_000);
 
 /// The gateway's side of the rules.
@@ -171,7 +172,7 @@ impl Rules {
                 );
             }
             Action::SendAudio { term } => {
-                let route = state.controllers.get_mut(term)?.record_playout(now)?;
+                let route = state.controllers.get_mut(term)?.record_playout()?;
                 let gateway = &mut state.gateways[route.client_index as usize];
                 (gateway.term == Some(term)).then(|| gateway.stamped_at = Some(now))?;
             }
@@ -205,6 +206,10 @@ impl Rules {
                 Effect::Accept { route, .. } => {
                     state.gateways[route.client_index as usize].is_accepted = true
                 }
+                Effect::SuspendPlayout(_) => {
+                    let paths = state.controllers.last_mut()?;
+                    paths.set_silence_time(state.now + RECALL_WAIT)
+                }
                 Effect::CloseLine(reason) => {
                     is_closing = true;
                     state.log.append_record(Kind::LineClosed(LineClosed {
@@ -221,9 +226,11 @@ impl Rules {
         let Gateway {
             lease_started_at,
             stamped_at,
+            has_ended,
             ..
         } = state.gateways[index];
-        state.now - lease_started_at < self.lease
+        !has_ended
+            && state.now - lease_started_at < self.lease
             && stamped_at.is_some_and(|time| state.now - time <= self.max_stamp_age)
     }
 }
@@ -329,13 +336,13 @@ pub fn check_variants(depth: usize) -> bool {
     let rules = Rules {
         successor_kind: SourceKind::Invited,
         lease: PLAYOUT_LEASE,
-        max_stamp_age: MAX_STAMP_AGE,
+        max_stamp_age: LONG_FENCE_AGE,
     };
     let violation = Some("only_the_logged_owner_plays");
     check_model("ownership, SIP", rules, depth, None)
         & check_model("ownership, Twilio", Rules { successor_kind: SourceKind::Stream, ..rules }, depth, None)
         & check_model("ownership without a lease", Rules { lease: Duration::MAX, ..rules }, depth, violation)
         // A lease that starts at the receipt of an acknowledgement, or that leaves out pauses.
-        & check_model("ownership with a delayed lease", Rules { lease: PLAYOUT_LEASE + MAX_STAMP_AGE, ..rules }, depth, violation)
+        & check_model("ownership with a delayed lease", Rules { lease: PLAYOUT_LEASE + SHORT_FENCE_AGE, ..rules }, depth, violation)
         & check_model("ownership without the fence", Rules { max_stamp_age: Duration::MAX, ..rules }, depth, violation)
 }

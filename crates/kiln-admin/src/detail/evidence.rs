@@ -262,7 +262,11 @@ fn list_lines(records: &[Record]) -> Vec<EvidenceLine> {
                 let played_text;
                 (played_text, unplayed_text) =
                     split_words(&segment.text, count_played_words(segment, records));
-                ("agent", record.frame_count, played_text)
+                (
+                    "agent",
+                    record.frame_count + segment.queued_frame_count(),
+                    played_text,
+                )
             }
             Some(Kind::UtteranceFinalized(sound)) if sound.words.is_empty() => (
                 if sound.may_be_speech() {

@@ -20,6 +20,8 @@ const SOUND_RATIO: f32 = 4.0;
 const MIN_SOUND_LEVEL: Level = level_from_dbfs(-54);
 /// A frame this loud is prominent at once, unless it is an echo.
 const LOUD_LEVEL: Level = level_from_dbfs(-20);
+/// A client's threshold is 4 dB above the noise, which is 2 dB below a sound.
+const THRESHOLD_MARGIN: u8 = 8;
 /// A quieter voiced sound is prominent from this frame on, which excludes clicks and drips.
 const PROMINENT_RUN_FRAMES: u8 = 3;
 /// The same for a sound without a pitch, which may be a whisper.
@@ -180,6 +182,16 @@ impl VoiceDetector {
     /// Returns whether the line is known to return the agent's audio.
     pub fn has_echo(&self) -> bool {
         self.echo.is_confirmed()
+    }
+
+    /// Returns a level that the caller's speech reaches, and that the line's noise and the echo of
+    /// audio with `played_level` do not. A client flags frames by it, without a detector of its own.
+    pub fn compute_sound_threshold(&self, played_level: Level) -> Level {
+        let noise_level = self.noise.as_ref().map_or(0, NoiseFloor::get_total_level);
+        (noise_level.saturating_add(THRESHOLD_MARGIN))
+            .max(self.compute_prominent_level())
+            .clamp(MIN_SOUND_LEVEL, LOUD_LEVEL)
+            .max(self.echo.predict_peak_level(played_level))
     }
 
     fn can_ignore_echo(&self) -> bool {

@@ -41,6 +41,10 @@ impl NoiseFloor {
         self.powers.map(level_from_power)
     }
 
+    pub fn get_total_level(&self) -> Level {
+        level_from_power(self.powers.iter().sum())
+    }
+
     /// Returns `powers` as a multiple of the floor, averaged over the bands.
     #[inline]
     pub fn compute_ratio(&self, powers: BandPowers) -> f32 {

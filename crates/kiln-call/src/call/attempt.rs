@@ -187,6 +187,9 @@ impl Call {
         }
         let last_step = self.history.last_step;
         self.requester.turn = last_step.turn;
+        if self.is_raise_pending() {
+            return;
+        }
         if let Some(step) = &self.history.open_step {
             if self.attempt.is_none() {
                 self.start_attempt(last_step, step.input.clone(), Urgency::COMMITTED, context);
@@ -219,9 +222,10 @@ impl Call {
         urgency: Urgency,
         context: &mut Context,
     ) {
-        if !self
-            .wakeup
-            .has_passed(self.reasoning_backoff.retry_at, context.now)
+        if self.is_raise_pending()
+            || !self
+                .wakeup
+                .has_passed(self.reasoning_backoff.retry_at, context.now)
         {
             return;
         }

@@ -145,7 +145,9 @@ impl Call {
                 }) =>
             {
                 self.raise_epoch(EpochCause::NextReply, context.now, context);
-                self.repeat_request(ConsentStepKind::Request, context)
+                if !self.is_raise_pending() {
+                    self.repeat_request(ConsentStepKind::Request, context)
+                }
             }
             Some(Verdict::Holding { end_frame: None })
                 if consent.is_some_and(|consent| self.is_playout_report_overdue(consent)) =>

@@ -172,6 +172,7 @@ impl Call {
         {
             self.raise_epoch(EpochCause::CallEnding, context.now, context);
         }
+        self.complete_last_raises(context);
         if let Some(gap) = self.line.get_open_gap() {
             self.log_gap(gap, context);
         }

@@ -19,7 +19,7 @@ use crate::playout::LINE_DELAY_FRAMES;
 use crate::recognizer::{Recognizer, Utterance};
 use crate::timing::{to_duration, to_frame_count};
 
-/// An agent frame may leave this early with a caller frame, so steady playout needs no timer.
+/// Agent frames may leave this early with a caller frame, so steady playout needs no timer.
 const PLAYOUT_LEAD: Duration = Duration::from_millis(19);
 /// Jitter, and the silence with which a gateway fills it, make a frame arrive at most this long after
 /// its estimated time. A later one was in a backlog.
@@ -41,20 +41,6 @@ impl Call {
     #[inline]
     pub fn prefetch_buffers(&self) {
         self.recognizer.prefetch_next_frame();
-        if let Some(clip) = self
-            .playout
-            .clips
-            .front()
-            .filter(|_| self.playout.is_running())
-        {
-            kiln_protocol::prefetch_bytes(clip, 32);
-        }
-    }
-
-    /// The same, after [`Self::prefetch_buffers`], for the audio of the next agent frame.
-    #[inline]
-    pub fn prefetch_agent_frame(&self) {
-        self.playout.prefetch_next_frame();
     }
 
     /// Handles the next caller frames, which the host has deduplicated and appended to the log.
@@ -83,10 +69,7 @@ impl Call {
             }
             self.advance_state(context);
         }
-        if self
-            .playout
-            .send_due_frames(context.now + PLAYOUT_LEAD, context)
-        {
+        if self.send_due_frames(context.now + PLAYOUT_LEAD, context) {
             self.advance_state(context);
         }
     }

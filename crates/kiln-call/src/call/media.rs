@@ -43,6 +43,10 @@ impl Call {
         if self.phase.is_line_closed() {
             return;
         }
+        self.recall_audio(context);
+        if is_new_owner {
+            self.playout.fence.forget_client();
+        }
         let position = &mut self.playout.played;
         if is_new_owner
             && (self.history.replies.iter())

@@ -5,6 +5,7 @@
 //! frames skip that pass.
 
 mod attempt;
+mod cancellation;
 mod closing_step;
 mod consent;
 mod consent_playout;
@@ -21,11 +22,12 @@ mod turn;
 use std::time::Duration;
 
 use kiln_protocol::dialogue::ActionStatus;
-use kiln_protocol::record::{EpochCause, EpochRaised, PlayoutPosition, Record, record::Kind};
+use kiln_protocol::record::{PlayoutPosition, Record, record::Kind};
 use kiln_protocol::worker::{FailureReason, ToolResponse, ToolStatus, response};
 use kiln_protocol::{CallId, Epoch, Timestamp};
 
 use self::attempt::Attempt;
+use self::cancellation::PendingRaise;
 use self::closing_step::ClosingStep;
 use self::ending::Phase;
 use self::silence::Silence;
@@ -61,6 +63,7 @@ pub struct Call {
     client: Client,
     /// The client may hold audio of an earlier owner or leg, which its first frame must cancel.
     needs_takeover_epoch: bool,
+    pending_raises: Vec<PendingRaise>,
     phase: Phase,
     history: History,
     /// When this owner got the call, and the call's age then.
@@ -120,18 +123,17 @@ impl Call {
     fn new(call_id: CallId, term: u32, age: Duration, context: &Context) -> Self {
         let epoch = Epoch::new(term, 0);
         let key_lifetime = to_duration(context.settings.idempotency_window_ms).saturating_sub(age);
-        let mut playout = Playout::default();
-        playout.reset(epoch);
         Self {
             wakeup: Wakeup::NEVER,
             last_frame_at: context.now,
             log_open_until: Timestamp::ZERO,
             line: Line::new(0, context.now),
-            playout,
+            playout: Playout::new(epoch),
             recognizer: Recognizer::default(),
             requester: Requester::new(epoch),
             client: Client::Absent,
             needs_takeover_epoch: false,
+            pending_raises: Vec::new(),
             phase: Phase::Talking,
             history: History::default(),
             first_age: (context.now, age),
@@ -174,7 +176,7 @@ impl Call {
 
     /// Handles the passing of time. Calling it before the deadline is cheap and harmless.
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        if context.now >= self.wakeup.time || self.playout.send_due_frames(context.now, context) {
+        if context.now >= self.wakeup.time || self.send_due_frames(context.now, context) {
             self.advance_state(context);
         }
     }
@@ -310,6 +312,7 @@ impl Call {
                 return;
             }
             self.playout.remove_played_clips();
+            self.advance_raises(context);
             self.late_speech.capture_context(
                 &self.recognizer,
                 self.line.frame_count,
@@ -323,17 +326,19 @@ impl Call {
             }
             self.detect_lost_client(context);
             self.advance_actions(context);
-            self.advance_consents(context);
-            if self.client == Client::Streaming {
-                self.advance_conversation(context);
-            } else {
+            if !self.is_raise_pending() {
+                self.advance_consents(context);
+            }
+            if self.client != Client::Streaming {
                 self.playout.stop();
                 self.wakeup.wake_at_frame(0);
+            } else if !self.is_raise_pending() {
+                self.advance_conversation(context);
             }
             self.close_if_finished(context);
             self.recognizer
                 .replay_overdue(&mut self.requester, &mut self.wakeup, context);
-            if !self.playout.send_due_frames(context.now, context) {
+            if !self.send_due_frames(context.now, context) {
                 return;
             }
         }
@@ -367,6 +372,9 @@ impl Call {
         if self.phase == Phase::Talking {
             self.advance_attempt(turn.as_ref(), context);
             self.advance_silence(turn.as_ref(), context);
+        }
+        if self.is_raise_pending() {
+            return;
         }
         self.queue_due_prompt(turn.is_some(), context);
         self.advance_synthesis(turn.as_ref(), context);
@@ -426,34 +434,6 @@ impl Call {
             }
             self.phase.apply_record(kind);
             self.playout.recent_segments.apply_record(kind);
-        }
-    }
-
-    /// Cancels the live epoch's attempt, requests and audio.
-    fn raise_epoch(&mut self, cause: EpochCause, invalidated_at: Timestamp, context: &mut Context) {
-        let epoch = self.requester.epoch.next();
-        self.requester.epoch = epoch;
-        self.playout.reset(epoch);
-        context.outputs.push(Output::Fence {
-            epoch,
-            invalidated_at,
-        });
-        let missed_attempt =
-            (self.attempt.take()).filter(|attempt| attempt.id.turn > self.history.last_step.turn);
-        context.metrics.speculation_misses += u64::from(missed_attempt.is_some());
-        let raised = EpochRaised {
-            epoch,
-            cause: cause.into(),
-            timing: missed_attempt.as_ref().map(|attempt| attempt.timing),
-            revision_cause: (missed_attempt.as_ref())
-                .and_then(|attempt| attempt.revision_cause.map(Into::into)),
-            cancelled_transcript: missed_attempt.map(|attempt| attempt.input.transcript),
-            played: Some(self.playout.played),
-            stop_clock_us: None,
-        };
-        // After the line has closed there is no audio to cancel, and no client clock to echo.
-        if !self.phase.is_line_closed() {
-            self.append_record(Kind::EpochRaised(raised), context);
         }
     }
 }

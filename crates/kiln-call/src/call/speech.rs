@@ -166,12 +166,7 @@ impl Call {
             return clip.clear_audio();
         };
         context.metrics.stage_failures += 1;
-        let played = self.playout.played;
-        if played.epoch == self.requester.epoch {
-            self.playout.played.frame_count = played.frame_count.min(start_index);
-        }
-        self.raise_epoch(EpochCause::StageFailure, context.now, context);
-        self.playout.played = played;
+        self.request_raise(EpochCause::StageFailure, context.now, start_index, context);
         self.playout.restart_count += 1;
         if self.playout.restart_count > MAX_CLAUSE_RESTARTS {
             self.start_failure_transfer("`tts` repeatedly returned invalid audio", context);
@@ -255,7 +250,7 @@ impl Call {
             }
             let excess_frame_count = self
                 .playout
-                .count_unsent_frames()
+                .count_remaining_frames(context.now)
                 .saturating_sub(LOOKAHEAD_FRAMES);
             if excess_frame_count > 0 {
                 self.wakeup
@@ -293,7 +288,7 @@ impl Call {
         if !is_open {
             return self.playout.pause(context);
         }
-        if let Some(segment) = self.playout.start_next_clip(self.durable_step) {
+        if let Some(segment) = self.playout.start_next_clip(self.durable_step, context.now) {
             if !segment.is_fixed_prompt {
                 self.silence.note_reply();
                 if let Some(wait) = self.committed_wait.take() {
@@ -310,5 +305,6 @@ impl Call {
         }
         self.playout
             .resume(self.line.frame_count, &mut self.wakeup, context);
+        self.update_fence(context);
     }
 }

@@ -39,7 +39,7 @@ impl Call {
             && !self.is_consent_pending();
         let excess_frame_count = self
             .playout
-            .count_unsent_frames()
+            .count_remaining_frames(context.now)
             .saturating_sub(MAX_QUEUED_FRAMES);
         if can_stream && attempt.id.step > 0 && excess_frame_count > 0 {
             self.wakeup

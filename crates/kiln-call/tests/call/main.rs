@@ -6,6 +6,7 @@ mod consent;
 mod endings;
 mod host;
 mod late_words;
+mod lead;
 mod line;
 mod notes;
 mod payout;

@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_protocol::frame::{AgentFrame, FrameAck, PLAYOUT_LEASE, PackedLengthError, parse_packed};
+use kiln_protocol::frame::{AgentFrame, FrameAck, PackedLengthError, parse_packed};
 use kiln_protocol::ingest::controller_control::Kind;
-use kiln_protocol::ingest::{ControllerControl, Downlink, Opened, Resumed, client_control};
-use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
+use kiln_protocol::ingest::{ControllerControl, Downlink, Opened, Resumed};
+use kiln_protocol::{CallId, Timestamp};
 
 use super::{Client, Output};
 use crate::call::{Identity, Move, Route, State};
-use crate::fence::Verdict;
-use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, Invitation, MAX_STAMP_AGE};
+use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, Invitation};
 
 /// An `Adopt` that may be this old is ignored, because the controller will have asked another
 /// gateway by now. The controller repeats a request that still stands.
@@ -34,12 +33,13 @@ impl<Id: Copy + Eq> Client<Id> {
         };
         self.record_controller_status(now, connection_index, downlink);
 
-        // Controls that end playout, a call or a stream follow the batch's acknowledgements and audio.
-        let is_ending = |control: &&ControllerControl| {
-            matches!(
-                control.kind,
-                Some(Kind::Pause(_) | Kind::EndCall(_) | Kind::Refused(_) | Kind::Released(_))
-            )
+        self.connections[connection_index].stamp = downlink.stamp_us.map(Timestamp::from_micros);
+
+        // Controls that end a call or a stream follow the batch's acknowledgements and audio.
+        let is_ending = |control: &&ControllerControl| match control.kind {
+            Some(Kind::Pause(_)) => downlink.stamp_us.is_none(),
+            Some(Kind::EndCall(_) | Kind::Refused(_) | Kind::Released(_)) => true,
+            _ => false,
         };
         for control in downlink
             .controls
@@ -67,8 +67,7 @@ impl<Id: Copy + Eq> Client<Id> {
         }
         for frame in frames {
             if let Some(handle) = self.connections[connection_index].get_call(frame.stream) {
-                self.playout_buffer
-                    .push_frame(now, handle, connection_index, frame);
+                self.queue_agent_frame(now, handle, connection_index, frame);
             }
         }
         for control in downlink.controls.iter().filter(is_ending) {
@@ -117,59 +116,6 @@ impl<Id: Copy + Eq> Client<Id> {
             let frame_count = next_sequence.min(call.next_sequence);
             (self.outputs).push_back(Output::Acknowledged(handle, frame_count));
         }
-    }
-
-    /// Applies the fence to `frame`, which arrived on `route`. Returns whether it plays.
-    #[inline]
-    pub(super) fn check_agent_frame(
-        &mut self,
-        now: Timestamp,
-        handle: CallHandle,
-        route: Route,
-        frame: &AgentFrame,
-    ) -> bool {
-        let call = &mut self.calls[handle.index()];
-        let has_lease = !self.settings.needs_lease || call.lease.is_valid(now);
-        let verdict = if call.state == State::Attached(route) && !call.is_playout_stopped {
-            let age = now - Timestamp::from_micros(frame.stamp_us) + self.settings.playout_lead;
-            let is_current = age <= MAX_STAMP_AGE && has_lease;
-            call.fence.check_frame(frame.epoch, frame.index, is_current)
-        } else {
-            Verdict::Drop
-        };
-        let Some(connection) = self.connections.get_mut(route.connection_index) else {
-            self.metrics.dropped_frame_count += 1;
-            return false;
-        };
-        if self.settings.needs_lease
-            && verdict != Verdict::Drop
-            && call.unacknowledged_frames.is_empty()
-            && call.lease.start_renewal(now)
-        {
-            connection.push_control(
-                route.stream,
-                client_control::Kind::RenewLease(now.as_micros()),
-            );
-        }
-        match verdict {
-            Verdict::Play => {
-                connection.has_late_audio.get_or_insert(false);
-                self.metrics.played_frame_count += 1;
-                return true;
-            }
-            Verdict::Drop => {}
-            Verdict::Rewind(rewind) => {
-                self.metrics.rewind_count += 1;
-                // A lease also expires while a call rings, which is not the controller's fault.
-                let backlog = FRAME_DURATION * call.unacknowledged_frames.len() as u32;
-                if has_lease || backlog >= PLAYOUT_LEASE / 2 {
-                    connection.has_late_audio = Some(true);
-                }
-                connection.push_control(route.stream, client_control::Kind::Rewind(rewind));
-            }
-        }
-        self.metrics.dropped_frame_count += 1;
-        false
     }
 
     fn handle_control(
@@ -224,8 +170,11 @@ impl<Id: Copy + Eq> Client<Id> {
                 self.clear_route(now, handle);
                 self.start_attempt(now, handle);
             }
-            (Kind::Pause(_), _) => self.playout_buffer.discard_frames(handle),
-            (Kind::Fence(epoch), _) if call.fence.raise_epoch(*epoch) => {
+            (Kind::Pause(_), _) => call.playout.discard_frames(),
+            (Kind::SetFence(request), State::Attached(route)) => {
+                self.set_fence(handle, route, request)
+            }
+            (Kind::Fence(epoch), _) if call.playout.raise_epoch(*epoch) => {
                 self.push_event(ClientEvent::AudioCancelled { call: handle });
             }
             (Kind::EndCall(end_call), _) if !call.has_answered_end_request() => {
@@ -293,7 +242,7 @@ impl<Id: Copy + Eq> Client<Id> {
         call.waiting_since = now;
 
         call.tried_connections.clear();
-        call.fence.clear_rewind();
+        call.playout.reset_controller();
         let connection = &mut self.connections[route.connection_index];
         for (_, control) in &call.unacknowledged_controls {
             connection.push_control(route.stream, control.clone());

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use kiln_liveness::LinkState;
+use kiln_protocol::frame::LONG_FENCE_AGE;
 use kiln_protocol::ingest::{Detach, RefusalReason, client_control};
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 use rand::Rng;
@@ -14,8 +15,10 @@ use crate::{CallHandle, CallOutcome, ClientEvent};
 
 /// The interval at which all calls' timeouts are checked. There is no timer per call.
 pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(10);
-/// The silence after which a controller is `Down`: eight of its heartbeats.
-pub(super) const CONTROLLER_TIMEOUT: Duration = Duration::from_millis(160);
+/// The silence after which a controller is `Down`. Its audio plays through a shorter one.
+pub(super) const CONTROLLER_TIMEOUT: Duration = LONG_FENCE_AGE;
+/// A controller that has been late for this long gets no call that could stay where it is.
+pub(super) const LATENESS_TIMEOUT: Duration = Duration::from_millis(160);
 /// A call is stalled after this wait for a controller that still sends heartbeats.
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A takeover cannot help if the log is slow, so only one stalled call in this interval leaves a

@@ -129,7 +129,7 @@ impl<Id: Copy + Eq> Client<Id> {
 
         let outbound_silence = Duration::from_micros(downlink.uplink_age_us());
         let sent_at = downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
-        let delay = now - (sent_at + outbound_silence) + self.settings.playout_lead;
+        let delay = now - (sent_at + outbound_silence);
         let heartbeat = Heartbeat {
             outbound_silence,
             // A controller is also at fault if it alone lacks a stage or the quorum of a log group.

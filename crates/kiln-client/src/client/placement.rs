@@ -76,9 +76,9 @@ impl<Id: Copy + Eq> Client<Id> {
             let reason = self.monitor.get_avoidance_reason(route.connection_index);
             let is_due = match reason {
                 // Most audio passes such a link in time, but a move during a reply is audible.
-                Some(AvoidanceReason::Lossy) => !self.playout_buffer.is_playing(now, handle),
+                Some(AvoidanceReason::Lossy) => !self.calls[index].playout.is_playing(now),
                 // This caller hears silence until the move. The other calls leave gradually.
-                Some(_) if self.calls[index].fence.is_rewinding() => true,
+                Some(_) if self.calls[index].is_playout_held() => true,
                 _ => index % SCANS_PER_EVALUATION == self.scan_count % SCANS_PER_EVALUATION,
             };
             if !is_due {

@@ -33,9 +33,9 @@ fn unanswered_open_is_retried_on_another_controller_with_its_frames() {
     let mut harness = Harness::new(2, 10);
     harness.controllers[0].is_silent = true;
     let calls = harness.open_calls(1);
-    harness.send_audio(&calls, 20);
+    harness.send_audio(&calls, 30);
     assert_eq!(list_call_counts(&harness), [0, 1]);
-    assert_eq!(harness.logs[0].frames.len(), 20);
+    assert_eq!(harness.logs[0].frames.len(), 30);
 }
 
 #[test]

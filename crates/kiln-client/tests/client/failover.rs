@@ -31,12 +31,12 @@ fn silent_zone_costs_one_timeout_and_no_frame() {
     for index in [0, 3] {
         harness.controllers[index].is_silent = true;
     }
-    harness.send_audio(&calls, 13);
+    harness.send_audio(&calls, 30);
     assert!(
         harness
             .logs
             .iter()
-            .all(|log| log.frames.len() == 15 && log.resume_counters == [1])
+            .all(|log| log.frames.len() == 32 && log.resume_counters == [1])
     );
     assert!(
         harness.largest_batch_bytes < 300_000,
@@ -112,7 +112,7 @@ fn close_survives_a_failover() {
     harness
         .client
         .close_call(harness.now, calls[0], CloseReason::CallerHungUp);
-    harness.send_audio(&calls, 20);
+    harness.send_audio(&calls, 30);
     assert_eq!(harness.logs[0].frames.len(), 3);
     assert_eq!(harness.list_outcomes(), [CallOutcome::Closed]);
 }
@@ -211,7 +211,7 @@ fn controllers_that_return_from_a_common_stall_in_turn_keep_their_calls() {
     // The next fault is detected as quickly as ever.
     harness.send_audio(&calls, 15);
     harness.controllers[0].is_delayed = true;
-    harness.send_audio(&calls, 9);
+    harness.send_audio(&calls, 26);
     assert_eq!(harness.client.metrics().failover_count, 10);
 }
 
@@ -268,7 +268,7 @@ fn calls_spread_to_a_restarted_controller_and_then_stay() {
         controller.limit = Some(300);
     }
     harness.controllers[2].is_silent = true;
-    harness.advance_ms(200);
+    harness.advance_ms(540);
     let calls = harness.open_calls(600);
     harness.controllers[2].is_silent = false;
     harness.send_audio(&calls, 90);

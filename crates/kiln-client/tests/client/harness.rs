@@ -31,6 +31,9 @@ pub struct Controller {
     pub round_trip_ms: u64,
     /// From this time it receives nothing, but still sends.
     pub uplink_blocked_at: Option<Timestamp>,
+    /// Sets `Downlink.stamp_us`.
+    pub sends_stamps: bool,
+    pub confirmed_serials: Vec<u32>,
     pub rewinds: Vec<Rewind>,
     pub controls: Vec<ControllerControl>,
     pub frames: Vec<AgentFrame>,
@@ -171,6 +174,8 @@ impl Controller {
                 self.push_control(stream, reply);
             }
         }
+        let confirmations = uplink.fence_confirmations.iter();
+        (self.confirmed_serials).extend(confirmations.map(|confirmation| confirmation.serial));
         if self.is_log_unavailable {
             return self.closing_streams.clear();
         }
@@ -264,9 +269,11 @@ impl Controller {
 
     fn take_downlink(&mut self, now: Timestamp) -> Downlink {
         let read_at = self.uplink_blocked_at.unwrap_or(now);
+        let clock_us = read_at.as_micros() - self.round_trip_ms * 1000;
         Downlink {
             uplink_age_us: Some((now - read_at).as_micros() as u64),
-            echoed_clock_us: Some(read_at.as_micros() - self.round_trip_ms * 1000),
+            echoed_clock_us: Some(clock_us),
+            stamp_us: self.sends_stamps.then_some(clock_us),
             quorum_group_mask: self.quorum_group_mask,
             load: self.limit.map(|limit| NodeLoad {
                 call_count: self.streams.len() as u32,

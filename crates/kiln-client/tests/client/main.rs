@@ -4,4 +4,5 @@ mod admission;
 mod failover;
 mod fence;
 mod harness;
+mod long_fence;
 mod slow_links;

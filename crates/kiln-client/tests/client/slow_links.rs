@@ -89,7 +89,7 @@ fn calls_leave_a_blocked_uplink_together_unless_all_uplinks_are_blocked() {
         for controller in &mut harness.controllers[..blocked_count] {
             controller.uplink_blocked_at = Some(harness.now);
         }
-        harness.send_audio(&calls, 7);
+        harness.send_audio(&calls, 24);
         assert_eq!(harness.client.metrics().failover_count, 0);
         harness.send_audio(&calls, if blocked_count == 1 { 2 } else { 26 });
         assert_eq!(

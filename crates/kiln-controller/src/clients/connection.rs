@@ -28,6 +28,7 @@ pub(crate) struct ClientConnection {
     /// The clock of the latest uplink.
     pub clock_us: u64,
     pub last_heard_at: Timestamp,
+    pub has_long_fence: bool,
     /// The link is not `Down`.
     pub is_live: bool,
     pub report: Option<ClientReport>,
@@ -57,6 +58,7 @@ impl ClientConnection {
             draining_since: None,
             clock_us: 0,
             last_heard_at: now,
+            has_long_fence: false,
             is_live: true,
             report: None,
             max_gateway_load: None,
@@ -105,12 +107,29 @@ impl ClientConnection {
     }
 
     pub fn push_control(&mut self, stream: u32, kind: controller_control::Kind) {
-        // The audio that a fence discards is in the same batch.
-        self.schedule_flush(!matches!(kind, controller_control::Kind::Fence(_)));
+        use controller_control::Kind;
+        if self.has_long_fence && matches!(kind, Kind::Pause(_)) {
+            self.remove_frames(stream);
+        }
+        // The audio and the stamps that these apply to are in the same batch or a later one.
+        self.schedule_flush(!matches!(kind, Kind::Fence(_) | Kind::SetFence(_)));
         self.controls.push(ControllerControl {
             stream,
             kind: Some(kind),
         });
+    }
+
+    /// Removes the frames of `stream` from the batch, because the client handles its `Pause` first.
+    fn remove_frames(&mut self, stream: u32) {
+        let (frames, _) = self.frames.as_chunks_mut::<{ size_of::<AgentFrame>() }>();
+        let mut kept_count = 0;
+        for index in 0..frames.len() {
+            if !frames[index].starts_with(stream.as_bytes()) {
+                frames.copy_within(index..=index, kept_count);
+                kept_count += 1;
+            }
+        }
+        self.frames.truncate(kept_count * size_of::<AgentFrame>());
     }
 
     pub fn push_adoption(&mut self, adoption: Adopt) {
@@ -143,6 +162,7 @@ impl ClientConnection {
     pub fn flush_batch(&mut self, status: &Downlink, now: Timestamp, outputs: &mut OutputQueue) {
         let downlink = Downlink {
             echoed_clock_us: (self.clock_us != 0).then_some(self.clock_us),
+            stamp_us: self.has_long_fence.then_some(self.clock_us),
             uplink_age_us: Some((now - self.last_heard_at).as_micros() as u64),
             max_gateway_load: self.max_gateway_load,
             allows_masked_tokens: self.allows_masked_tokens.then_some(true),

@@ -116,6 +116,7 @@ impl Clients {
             }
         }
         client.instance_id = uplink.instance_id();
+        client.has_long_fence = uplink.has_long_fence();
         client.draining_since =
             (get_gateway_report(client).is_draining).then(|| client.draining_since.unwrap_or(now));
         let heartbeat = Heartbeat {

@@ -2,6 +2,7 @@
 
 use kiln_call::{Call, Context, Output};
 use kiln_log::{AgentAudioCopies, AppendError, Flush, LogLength};
+use kiln_media::Route;
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{Adoptable, EndCall, Opened, Pause, Released};
 use kiln_protocol::node::Stage;
@@ -54,9 +55,13 @@ impl Controller {
     #[inline]
     pub(super) fn select_call(&mut self, index: usize) {
         let hosted = &mut self.calls[index];
+        (self.context.client_heard_at, self.context.has_long_fence) = (None, false);
         if let Some(route) = hosted.paths.get_feed_route() {
+            let client = &self.clients[route.client_index as usize];
             self.context.stream = route.stream;
-            hosted.client_clock_us = self.clients[route.client_index as usize].clock_us;
+            self.context.client_heard_at = Some(client.last_heard_at);
+            self.context.has_long_fence = client.has_long_fence;
+            hosted.client_clock_us = client.clock_us;
         }
         self.context.client_clock_us = hosted.client_clock_us;
         self.agents
@@ -84,7 +89,7 @@ impl Controller {
         self.calls.set_deadline(index, deadline);
         if !self.context.frames.is_empty() {
             // A downlink's fences are handled before its frames, whatever the order here.
-            if let Some(route) = self.calls[index].paths.record_playout(self.context.now) {
+            if let Some(route) = self.calls[index].paths.record_playout() {
                 // A segment's first frame comes with its `SegmentStarted` record.
                 let starts_segment = !self.context.outputs.is_empty();
                 self.clients[route.client_index as usize]
@@ -182,6 +187,7 @@ impl Controller {
                 }
             }
             Output::Pause => self.send_control(index, Control::Pause(Pause {})),
+            Output::SetFence(request) => self.send_control(index, Control::SetFence(request)),
             Output::Promote(id) => self.scheduler.promote_request(index, id.0.into(), now),
             Output::Abort(id) => self.scheduler.cancel_request(index, id.0.into(), now),
             Output::EndCall(reason) => self.send_control(
@@ -201,6 +207,53 @@ impl Controller {
                 self.metrics.calls_closed += 1;
                 return Err(self.release_call(index, true));
             }
+        }
+        Ok(())
+    }
+
+    /// Stops the call's playout, and recalls its audio from `route`, which no longer is the playout route.
+    pub(super) fn suspend_playout(
+        &mut self,
+        index: usize,
+        route: Option<Route>,
+    ) -> Result<(), Removed> {
+        self.select_call(index);
+        let hosted = &mut self.calls[index];
+        let Some(call) = &mut hosted.call else {
+            return Ok(());
+        };
+        let client = route.map(|route| &self.clients[route.client_index as usize]);
+        self.context.client_heard_at = client.map(|client| client.last_heard_at);
+        if let Some(client) = client {
+            self.context.client_clock_us = client.clock_us;
+        }
+        call.recall_audio(&mut self.context);
+        hosted.paths.set_silence_time(call.find_silence_time());
+        for output in self.context.outputs.drain(..) {
+            let control = match output {
+                Output::SetFence(request) => Control::SetFence(request),
+                Output::Pause => Control::Pause(Pause {}),
+                _ => unreachable!("`recall_audio` has no other output"),
+            };
+            if let Some(route) = route {
+                self.clients.send_control(route, control);
+            }
+        }
+        self.drive_call(index, Call::suspend_playout)
+    }
+
+    pub(super) fn handle_fence_confirmation(
+        &mut self,
+        index: usize,
+        serial: u32,
+    ) -> Result<(), Removed> {
+        self.drive_call(index, |call, context| {
+            call.handle_fence_confirmation(serial, context)
+        })?;
+        let hosted = &mut self.calls[index];
+        if let (Some(call), None) = (&hosted.call, hosted.paths.get_playout_route()) {
+            hosted.paths.set_silence_time(call.find_silence_time());
+            self.advance_paths(index)?;
         }
         Ok(())
     }

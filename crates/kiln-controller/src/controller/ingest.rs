@@ -20,7 +20,7 @@ const MAX_CARRIER_STATE_BYTES: usize = 64 << 10;
 const MAX_LATE_PACKET_BYTES: usize = 2048;
 /// Calls handled between two prefetch stages of a call; this takes about one memory latency.
 const PREFETCH_DISTANCE: usize = 3;
-const PREFETCH_STAGE_COUNT: usize = 4;
+const PREFETCH_STAGE_COUNT: usize = 3;
 const NO_POSITION: u32 = u32::MAX;
 
 /// Groups an uplink's frames by call, so that a call sees all its input before it emits audio.
@@ -128,6 +128,11 @@ impl Controller {
             }
         }
         self.frame_groups = groups;
+        for confirmation in uplink.fence_confirmations {
+            if let Some(index) = self.clients[client_index].get_call_index(confirmation.stream) {
+                _ = self.handle_fence_confirmation(index, confirmation.serial);
+            }
+        }
         Ok(())
     }
 
@@ -156,14 +161,13 @@ impl Controller {
                                 prefetch_bytes(paths.merger(), Merger::HOT_BYTES);
                             }
                         }
-                        2 => {
+                        _ => {
                             self.writer.prefetch_buffer(*handle);
                             call.prefetch_buffers();
                             if is_gateway {
                                 paths.merger().prefetch_anchors();
                             }
                         }
-                        _ => call.prefetch_agent_frame(),
                     }
                 }
             }

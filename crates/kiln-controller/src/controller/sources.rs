@@ -171,6 +171,12 @@ impl Controller {
 
     fn apply_media_effects(&mut self, index: usize) -> Result<(), Removed> {
         let mut effects = std::mem::take(&mut self.media_effects);
+        // The paths have already dropped the playout route, so a `Pause` that an earlier effect causes would be lost.
+        if let Some(position) =
+            (effects.iter()).position(|effect| matches!(effect, Effect::SuspendPlayout(_)))
+        {
+            effects[..=position].rotate_right(1);
+        }
         let mut remaining = effects.drain(..);
         let result = remaining.try_for_each(|effect| self.apply_media_effect(index, effect));
         // The paths have forgotten these routes, so the removal of the call has not released them.
@@ -230,9 +236,7 @@ impl Controller {
                 }
             }
             Effect::Release(route, terminal) => self.clients.release_stream(route, terminal),
-            Effect::SuspendPlayout => {
-                self.drive_call(index, |call, context| call.suspend_playout(context))?
-            }
+            Effect::SuspendPlayout(route) => self.suspend_playout(index, route)?,
             Effect::ResumePlayout {
                 played,
                 is_new_owner,

@@ -25,6 +25,7 @@ pub struct Gateway {
     blocked_uplinks: Vec<(usize, Uplink)>,
     pub sent_count: u32,
     pub acknowledged_count: u32,
+    pub played_count: u32,
     pub owner_number: Option<u32>,
     is_retired: bool,
     /// An invitation had `is_carrier_unheard`.
@@ -56,6 +57,7 @@ impl Gateway {
             blocked_uplinks: Vec::new(),
             sent_count: 0,
             acknowledged_count: 0,
+            played_count: 0,
             owner_number: None,
             is_retired: false,
             has_probe_request: false,
@@ -206,6 +208,7 @@ impl Harness {
                     ClientEvent::Acknowledged { frame_count, .. } => {
                         gateway.acknowledged_count = frame_count
                     }
+                    ClientEvent::AgentFrame { .. } => gateway.played_count += 1,
                     ClientEvent::EndRequested { .. } => gateway.has_end_request = true,
                     ClientEvent::Ended { outcome, .. } => {
                         (gateway.call, gateway.outcome) = (None, Some(outcome))

@@ -56,7 +56,8 @@ fn failed_gateway_is_replaced_within_its_timeout_without_a_takeover() {
 
 #[test]
 fn gateway_that_fails_just_after_the_spares_start_is_replaced_once_they_are_stable() {
-    for (is_silent, limit_ms) in [(false, 130), (true, 2130)] {
+    // The greeting is playing, so the long fence must expire first.
+    for (is_silent, limit_ms) in [(false, 580), (true, 2130)] {
         let mut harness = Harness::start();
         (1..3).for_each(|index| harness.gateways[index].accepts_invitations = true);
         match is_silent {
@@ -122,6 +123,31 @@ fn gateway_death_loses_no_frame_of_a_call_with_a_copy() {
         harness.get_counters(["caller_frames", "late_frames", "takeovers"]),
         [expected_count, 0, 0]
     );
+}
+
+#[test]
+fn former_owner_plays_nothing_after_a_partition_in_which_the_copy_delivered_a_sound() {
+    let mut harness = Harness::start();
+    harness.attach_source(1, SourceKind::Redundant);
+    harness.gateways[1].has_media = true;
+    harness.run_for(100);
+    let set_blocked = |harness: &mut Harness, is_blocked| {
+        harness.gateways[0].is_sending_blocked = is_blocked;
+        harness.gateways[0].is_receiving_blocked = is_blocked;
+    };
+    set_blocked(&mut harness, true);
+    harness.is_caller_speaking = true;
+    harness.run_for(100);
+    harness.is_caller_speaking = false;
+    harness.run_for(700);
+    harness.attach_source(2, SourceKind::Stream);
+    harness.gateways[2].has_media = true;
+    harness.wait_for_new_owner();
+    let played_count = harness.gateways[0].played_count;
+    set_blocked(&mut harness, false);
+    harness.run_for(500);
+    assert!(played_count > 0);
+    assert_eq!(harness.gateways[0].played_count, played_count);
 }
 
 #[test]

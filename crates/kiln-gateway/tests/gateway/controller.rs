@@ -437,7 +437,7 @@ impl ControllerState {
                 self.close_reason = Some(reason);
                 self.paths.as_mut().unwrap().close_line(Some(reason));
             }
-            Effect::ResumePlayout { .. } | Effect::SuspendPlayout | Effect::KeepLogOpen(_) => {}
+            Effect::ResumePlayout { .. } | Effect::SuspendPlayout(_) | Effect::KeepLogOpen(_) => {}
         }
     }
 }

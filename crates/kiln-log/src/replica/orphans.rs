@@ -13,7 +13,7 @@ use crate::wire::{Body, CallIds};
 /// How long a granted fence counts as activity if its term does not start.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a restart, writers get this many times `writer_timeout_ms` to reconnect.
-const RECONNECTION_TIMEOUT_FACTOR: u32 = 4;
+const RECONNECTION_TIMEOUT_FACTOR: u32 = 2;
 /// Doubles with each report of a call, up to `MAX_REPORT_INTERVAL`.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(3);

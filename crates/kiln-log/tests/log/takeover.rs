@@ -369,7 +369,7 @@ fn silent_writer_orphans_its_calls_but_a_stall_of_every_node_does_not() {
     cluster.run_for(2000);
     assert_eq!(cluster.orphans, []);
     cluster.is_paused[WRITERS[0]] = true;
-    cluster.wait_until(600, |cluster| !cluster.orphans.is_empty());
+    cluster.wait_until(1100, |cluster| !cluster.orphans.is_empty());
 }
 
 #[test]
@@ -395,7 +395,7 @@ fn calls_of_a_writer_that_hears_no_replica_are_adopted() {
     let mut cluster = Cluster::start(11);
     let (owner, call_id) = cluster.start_call(3000);
     (cluster.network.blocked_routes).extend([0, 1, 2].map(|slot| (slot, owner.0)));
-    cluster.stream_entries(&[owner], 1000);
+    cluster.stream_entries(&[owner], 1500);
     assert!(!cluster.orphans.is_empty(), "the call is not reported");
     assert!(cluster.orphans.iter().all(|report| report.0 != owner.0));
     cluster

@@ -12,9 +12,7 @@ use super::source::{Phase, Source};
 use super::{GatewayHealth, Gateways};
 use crate::{Effect, Merger};
 
-/// The client's 80 ms fence, with a margin for the rates of the two clocks.
-const FENCE_WAIT: Duration = Duration::from_millis(100);
-/// The client's lease, with the same margin.
+/// The client's lease, with a margin for the rates of the two clocks.
 const LEASE_WAIT: Duration = PLAYOUT_LEASE.saturating_add(Duration::from_millis(50));
 /// An owner that has only lost its connection resumes the call within this time.
 const RESUME_WAIT: Duration = Duration::from_millis(25);
@@ -48,8 +46,8 @@ pub(super) enum Condition {
 #[derive(Clone, Debug, PartialEq, Hash)]
 #[repr(C)]
 pub(super) struct Ownership {
-    /// When this controller last sent an agent frame.
-    pub played_at: Timestamp,
+    /// Until this time the owner may play the audio of this controller.
+    pub silent_at: Timestamp,
     pub number: u32,
     pub source: u32,
     /// The owner's record is durable once this many records are.
@@ -75,7 +73,7 @@ pub(super) struct Ownership {
 impl Ownership {
     pub fn new(now: Timestamp) -> Self {
         Self {
-            played_at: Timestamp::ZERO,
+            silent_at: Timestamp::ZERO,
             number: 0,
             source: 0,
             record_count: 0,
@@ -177,11 +175,18 @@ impl Ownership {
         &mut self,
         now: Timestamp,
         source: u32,
+        sources: &[Source],
         next_number: &mut u32,
         merger: &mut Merger,
         effects: &mut Vec<Effect>,
     ) -> Timestamp {
-        let silent_at = self.lease_ends_at.max(self.played_at + FENCE_WAIT);
+        // A client stops playing before it ends its source.
+        let is_open =
+            |owner: &Source| owner.get_number() == self.source && owner.phase == Phase::Open;
+        let silent_at = match sources.iter().any(is_open) {
+            true => self.lease_ends_at.max(self.silent_at),
+            false => self.lease_ends_at,
+        };
         if now < silent_at {
             return silent_at;
         }

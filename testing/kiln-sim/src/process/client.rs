@@ -119,6 +119,7 @@ impl Process for ClientProcess {
         coverage.add_count("client.failovers", client.failover_count);
         coverage.add_count("client.fenced_frames", client.dropped_frame_count);
         coverage.add_count("client.rewinds", client.rewind_count);
+        coverage.add_count("client.playout_holds", client.hold_count);
         coverage.add_count("calls.refused", calls.refused);
         coverage.add_count("calls.redials", calls.redials);
         coverage.add_count("calls.dropped", calls.dropped);

@@ -1,0 +1,181 @@
+//! Queues the agent's frames, and plays those that are due.
+
+use std::time::Duration;
+
+use kiln_protocol::frame::{AgentFrame, LONG_FENCE_AGE, PLAYOUT_LEASE};
+use kiln_protocol::ingest::{SetFence, client_control};
+use kiln_protocol::{FRAME_DURATION, Timestamp};
+
+use super::Client;
+use crate::call::{Route, State};
+use crate::playout_timer::compute_next_tick;
+use crate::{CallHandle, ClientEvent};
+
+/// Audio that the fence has held for this long counts against its controller. A short pause of
+/// either process does not.
+const LATE_AUDIO_TIMEOUT: Duration = Duration::from_millis(250);
+/// Older caller frames precede any stamp that the long fence accepts.
+const FLAGGED_FRAME_COUNT: usize =
+    (LONG_FENCE_AGE.as_millis() / FRAME_DURATION.as_millis()) as usize;
+
+impl<Id: Copy + Eq> Client<Id> {
+    /// Drops the call's agent audio while `is_stopped`. Set it when the caller cannot hear that
+    /// audio, because each `AgentFrame` event counts as heard.
+    pub fn set_playout_stopped(&mut self, handle: CallHandle, is_stopped: bool) {
+        if let Some(call) = self.calls.get_mut(handle.index()) {
+            call.is_playout_stopped = is_stopped;
+            if is_stopped {
+                call.playout.discard_frames();
+            }
+        }
+    }
+
+    /// Iterates over the calls of the next agent frames, so that their state can be prefetched.
+    #[inline]
+    pub fn iter_next_played_calls(&self) -> impl Iterator<Item = CallHandle> + Clone {
+        self.playout_timer.iter_next_calls()
+    }
+
+    #[inline]
+    pub(super) fn queue_agent_frame(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        connection_index: usize,
+        frame: &AgentFrame,
+    ) {
+        let (call, stream) = (&mut self.calls[handle.index()], frame.stream);
+        let route = Route {
+            connection_index,
+            stream,
+        };
+        if call.state != State::Attached(route) || call.is_playout_stopped {
+            self.metrics.dropped_frame_count += 1;
+            return;
+        }
+        if let Some(rewind) = call.playout.push_frame(frame) {
+            self.metrics.rewind_count += 1;
+            self.connections[connection_index]
+                .push_control(stream, client_control::Kind::Rewind(rewind));
+        }
+        if !call.playout.is_empty() && !std::mem::replace(&mut call.is_scheduled, true) {
+            (self.playout_timer).schedule_call(now, handle, call.playout.get_due_time());
+            self.flag_retained_frames(handle);
+        }
+    }
+
+    pub(super) fn set_fence(&mut self, handle: CallHandle, route: Route, request: &SetFence) {
+        let playout = &mut self.calls[handle.index()].playout;
+        playout.fence.set_thresholds(request.thresholds);
+        if request.thresholds.is_some() {
+            return self.flag_retained_frames(handle);
+        }
+        self.connections[route.connection_index].push_confirmation(route.stream, request.serial);
+    }
+
+    /// Caller frames are flagged only while audio is queued. Those after the stamp are still retained.
+    fn flag_retained_frames(&mut self, handle: CallHandle) {
+        let call = &mut self.calls[handle.index()];
+        let frames = (self.retention).gather_frames(&mut call.unacknowledged_frames);
+        for frame in frames.iter().rev().take(FLAGGED_FRAME_COUNT) {
+            call.playout.fence.record_caller_frame(frame);
+        }
+    }
+
+    #[inline]
+    pub(super) fn poll_agent_frame(&mut self, now: Timestamp) -> Option<ClientEvent> {
+        loop {
+            let handle = self.playout_timer.pop_due_call(now)?;
+            self.prefetch_playout();
+            if let Some(event) = self.play_due_frame(now, handle) {
+                return Some(event);
+            }
+        }
+    }
+
+    /// Prefetches the queue of a later call, and the audio of the next one.
+    #[inline]
+    fn prefetch_playout(&self) {
+        let mut calls = (self.playout_timer.iter_next_calls()).map(CallHandle::index);
+        if let Some(call) = calls.next().and_then(|index| self.calls.get(index)) {
+            call.playout.prefetch_next_frame();
+        }
+        self.prefetch_calls(calls.take(1).map(CallHandle::from_index));
+    }
+
+    /// Plays the call's next frame if it is due and passes the fence, and schedules the call again.
+    #[inline]
+    fn play_due_frame(&mut self, now: Timestamp, handle: CallHandle) -> Option<ClientEvent> {
+        let call = (self.calls.get_mut(handle.index())).filter(|call| call.is_scheduled)?;
+        let next_tick = compute_next_tick(now);
+        let (mut event, mut earliest_at) = (None, now);
+        match call.state {
+            State::Attached(route) if !call.playout.is_empty() => {
+                if call.playout.get_due_time() < next_tick {
+                    event = self.pass_fence(now, handle, route);
+                    earliest_at = if event.is_some() { now } else { next_tick };
+                }
+            }
+            _ => call.playout.discard_frames(),
+        }
+        let call = &mut self.calls[handle.index()];
+        call.is_scheduled = !call.playout.is_empty();
+        if call.is_scheduled {
+            let due_at = call.playout.get_due_time().max(earliest_at);
+            self.playout_timer.schedule_call(now, handle, due_at);
+        } else {
+            call.held_since = None;
+        }
+        event
+    }
+
+    #[inline]
+    fn pass_fence(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        route: Route,
+    ) -> Option<ClientEvent> {
+        let call = &mut self.calls[handle.index()];
+        let connection = &mut self.connections[route.connection_index];
+        if self.settings.needs_lease
+            && call.unacknowledged_frames.is_empty()
+            && call.lease.start_renewal(now)
+        {
+            let renewal = client_control::Kind::RenewLease(now.as_micros());
+            connection.push_control(route.stream, renewal);
+        }
+        (call.playout.fence).renew_stamp(connection.stamp.unwrap_or_default());
+        let has_lease = !self.settings.needs_lease || call.lease.is_valid(now);
+        if has_lease
+            && let Some((epoch, index, audio)) = call.playout.pop_frame(now, self.input_read_at)
+        {
+            call.held_since = None;
+            connection.has_late_audio.get_or_insert(false);
+            self.metrics.played_frame_count += 1;
+            return Some(ClientEvent::AgentFrame {
+                call: handle,
+                epoch,
+                index,
+                audio,
+            });
+        }
+        let clock = self.monitor.read_clock(now);
+        self.metrics.hold_count += u64::from(call.held_since.is_none());
+        let mut is_late = clock - *call.held_since.get_or_insert(clock) >= LATE_AUDIO_TIMEOUT;
+        // A controller without `Downlink.stamp_us` renews a stamp only by sending the frames again.
+        if connection.stamp.is_none() {
+            is_late = true;
+            self.metrics.dropped_frame_count += 1;
+            self.metrics.rewind_count += 1;
+            let rewind = call.playout.rewind_frames();
+            connection.push_control(route.stream, client_control::Kind::Rewind(rewind));
+        }
+        // A lease also expires while a call rings, which is not the controller's fault.
+        let backlog = FRAME_DURATION * call.unacknowledged_frames.len() as u32;
+        if is_late && (has_lease || backlog >= PLAYOUT_LEASE / 2) {
+            connection.has_late_audio = Some(true);
+        }
+        None
+    }
+}
