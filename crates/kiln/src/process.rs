@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::thread::CapabilitySet;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -72,6 +73,24 @@ pub(crate) fn set_batch_scheduling() {
     let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(BATCH_TIMER_SLACK_NS));
     // SAFETY: the kernel only reads the parameter.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+}
+
+/// Gives up what the systemd unit grants to every node for the gateways' packet paths. Threads that
+/// already run keep it.
+pub(crate) fn drop_gateway_capabilities() -> Result<()> {
+    let mut sets = rustix::thread::capabilities(None)?;
+    let capabilities = CapabilitySet::BPF | CapabilitySet::NET_RAW;
+    if sets.permitted.intersects(capabilities) {
+        for set in [
+            &mut sets.effective,
+            &mut sets.permitted,
+            &mut sets.inheritable,
+        ] {
+            set.remove(capabilities);
+        }
+        rustix::thread::set_capabilities(None, sets)?;
+    }
+    Ok(())
 }
 
 /// Grows the descriptor table now. Once a process has threads, each doubling of the table blocks the
