@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 use self::input::CarrierInput;
 use self::outage_probe::OutageProbe;
-use self::standby::{Schedule, ThreadUsage, run_with_standbys};
+use self::standby::{ThreadUsage, run_with_standbys};
 use crate::gateway::Gateway;
 use crate::leg::{Command, LegId, LegOutcome};
 use crate::rtp::PortPool;
@@ -26,6 +26,8 @@ use crate::{Listeners, Settings};
 
 /// The minimum duration of an iteration, so that a wake-up handles many packets.
 const TICK: Duration = Duration::from_millis(4);
+/// The same without calls. An idle loop still measures its host's pauses.
+const IDLE_TICK: Duration = Duration::from_millis(10);
 /// Keeps an iteration under 20 ms when thousands of calls start or end at once.
 const MAX_COMMANDS_PER_ITERATION: usize = 128;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,8 +44,6 @@ pub(crate) struct Driver {
     refusal: Option<LegOutcome>,
     loop_meter: LoopMeter,
     cpu_sampler: CpuSampler,
-    /// The previous iteration left no call, so the next one runs on the primary thread and waits for input.
-    is_idle: bool,
 }
 
 impl Driver {
@@ -81,7 +81,6 @@ impl Driver {
             refusal: None,
             loop_meter: LoopMeter::new(read_clock()),
             cpu_sampler: CpuSampler::default(),
-            is_idle: true,
         }
     }
 
@@ -92,13 +91,10 @@ impl Driver {
         Ok(())
     }
 
-    fn run_iteration(&mut self, usage: ThreadUsage) -> anyhow::Result<Schedule> {
+    /// Returns when the next iteration is due, or `None` after a drain.
+    fn run_iteration(&mut self, usage: ThreadUsage) -> anyhow::Result<Option<Timestamp>> {
         if self.gateway.is_drained(read_clock()) {
-            return Ok(Schedule::Finished);
-        }
-        if self.is_idle && self.commands.is_empty() {
-            let deadline = (self.next_status_at).min(self.gateway.ingest().poll_timeout());
-            self.node.poll(deadline)?;
+            return Ok(None);
         }
         let commands = Vec::from_iter(
             std::iter::from_fn(|| self.commands.try_recv().ok()).take(MAX_COMMANDS_PER_ITERATION),
@@ -133,13 +129,13 @@ impl Driver {
         let ended_at = read_clock();
         self.record_load(ended_at, usage);
         let has_input = !self.commands.is_empty() || !self.input.ready_sockets.is_empty();
-        let due_at = if has_input { ended_at } else { now + TICK };
+        let due_at = match (has_input, self.gateway.call_count()) {
+            (true, _) => ended_at,
+            (false, 0) => now + IDLE_TICK,
+            (false, _) => now + TICK,
+        };
         self.loop_meter.record_wait(due_at - ended_at);
-        self.is_idle = self.gateway.call_count() == 0;
-        Ok(match self.is_idle {
-            true => Schedule::Idle(due_at),
-            false => Schedule::At(due_at),
-        })
+        Ok(Some(due_at))
     }
 
     fn update_refusal(&mut self, now: Timestamp) {
@@ -175,7 +171,6 @@ impl Driver {
     }
 
     fn record_load(&mut self, now: Timestamp, usage: ThreadUsage) {
-        self.loop_meter.record_wait(self.node.take_wait_duration());
         if let Some(sample) = self.loop_meter.finish_pass(now, || usage.cpu_time) {
             (self.cpu_sampler).set_members(self.node.member(), self.node.members());
             (self.gateway).record_cpu_sample(sample, self.cpu_sampler.poll_sample(now));

@@ -24,6 +24,7 @@ use crate::invitations::InvitationQueue;
 use crate::isolation::{Isolation, LACKS_CONTROLLER_GAUGE};
 use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome};
 use crate::media::{Media, MediaEnd, RtpPort, StreamSocket};
+use crate::pauses::PauseMeter;
 use crate::rtp::{RtpParameters, RtpSession};
 use crate::twilio::TwilioStream;
 
@@ -59,6 +60,7 @@ pub struct Gateway {
     admission: Admission,
     carrier_silence: CarrierSilence,
     isolation: Isolation,
+    pauses: PauseMeter,
     /// The gateway is slow, and a controller has found a better one.
     is_evacuating: bool,
     rng: StdRng,
@@ -96,6 +98,7 @@ impl Gateway {
             admission: Admission::new(settings),
             carrier_silence: CarrierSilence::default(),
             isolation: Isolation::new(settings.twilio.account_sid.is_some()),
+            pauses: PauseMeter::default(),
             is_evacuating: false,
             rng,
             polled_at: Timestamp::MAX,
@@ -115,6 +118,7 @@ impl Gateway {
     pub fn start_iteration(&mut self, polled_at: Timestamp, read_clock: &impl Fn() -> Timestamp) {
         let interval = polled_at - std::mem::replace(&mut self.polled_at, polled_at);
         self.context.record_poll_interval(polled_at, interval);
+        self.pauses.record_interval(interval);
         // Without calls, the event loop sleeps until its next event.
         let busy_interval = interval * u32::from(!self.calls.is_empty());
         self.invitations.start_iteration(busy_interval);
@@ -344,6 +348,7 @@ impl Gateway {
             ),
         ];
         (status.gauges).extend(gauges.map(|(name, value)| (name.to_owned(), value)));
+        (status.counters).insert("gateway_pauses".to_owned(), self.pauses.pause_count);
         self.context.metrics.write_status(&mut status);
         self.context.driver.write_status(&mut status);
         status
@@ -518,6 +523,7 @@ impl Gateway {
                 .check_interval(CHECK_INTERVAL, silence_weight),
             is_draining: self.drain_deadline.is_some(),
             reads_masked_tokens: Some(true),
+            pauses_per_minute: Some(self.pauses.pauses_per_minute),
             is_slow: self.is_slow() || now < self.context.starved_until,
         };
         self.is_evacuating &= report.is_slow;

@@ -19,6 +19,7 @@ mod listener;
 mod media;
 mod metrics;
 mod pacing;
+mod pauses;
 mod refusals;
 mod rtp;
 mod settings;

@@ -1,15 +1,14 @@
 //! The ingest connections, their health, and the choice of a gateway for a call.
 
 mod connection;
+mod gateway_placement;
 mod gateways;
 mod refusals;
 
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use kiln_liveness::{
-    Candidate, Heartbeat, LOAD_MARGIN, LinkMonitor, LinkState, Load, Purpose, place_call,
-};
+use kiln_liveness::{Candidate, Heartbeat, LinkMonitor, LinkState, Load, Purpose, place_call};
 use kiln_media::Route;
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{ClientReport, GatewayReport, RefusalReason, Refused, Uplink};
@@ -156,24 +155,6 @@ impl Clients {
             .iter()
             .filter(|(_, client)| client.is_live)
             .filter_map(|(_, client)| client.report)
-    }
-
-    /// Uses the median of the healthy gateways that have calls. With a mean, one that the carrier
-    /// does not reach could make all others pass their calls on.
-    pub fn update_max_gateway_load(&mut self) {
-        let mut ratios: Vec<f64> = (self.connections.iter())
-            .filter(|(index, _)| self.monitor.is_stable(*index))
-            .map(|(_, client)| get_gateway_report(client))
-            .filter(|report| !report.is_draining && report.load.call_count > 0)
-            .map(|report| Load::from(report.load).compute_ratio())
-            .collect();
-        ratios.sort_by(|left, right| right.total_cmp(left));
-        let max_load = ratios
-            .get(ratios.len() / 2)
-            .map(|median| (median + LOAD_MARGIN) as f32);
-        for (_, client) in &mut self.connections {
-            client.max_gateway_load = max_load;
-        }
     }
 
     /// A webhook may reach any gateway, which during an upgrade may be an older one.

@@ -23,17 +23,6 @@ const TAKEOVER_DELAYS: [Duration; 3] = [
 ];
 /// The same for the standby that ran the previous iteration. It lets a recovered primary go first.
 const CONTINUATION_DELAY: Duration = Duration::from_millis(1);
-/// The longest sleep of a standby, which ends an idle loop's first stall.
-const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// When an event loop must run again.
-pub(super) enum Schedule {
-    /// At this time, on any thread.
-    At(Timestamp),
-    /// At this time, but only on the primary thread, because the iteration may wait for input.
-    Idle(Timestamp),
-    Finished,
-}
 
 /// What an iteration knows of the threads.
 #[derive(Clone, Copy, Default)]
@@ -45,31 +34,30 @@ pub(super) struct ThreadUsage {
 
 struct State<F> {
     run_iteration: F,
-    due_at: Timestamp,
     usage: ThreadUsage,
     result: anyhow::Result<()>,
 }
 
 struct SharedLoop<F> {
     state: Mutex<State<F>>,
-    /// When the next iteration that a standby may run is due, in microseconds.
-    standby_due_us: AtomicU64,
+    /// When the next iteration is due, in microseconds.
+    due_us: AtomicU64,
     is_finished: AtomicBool,
 }
 
-/// Calls `run_iteration` until it finishes or fails. The calling thread is the primary, and waits with `sleep`.
+/// Calls `run_iteration` at each time that it returns, until it returns `None` or fails. The calling
+/// thread is the primary, and waits with `sleep`.
 pub(super) fn run_with_standbys(
     sleep: impl FnMut(Duration),
-    run_iteration: impl FnMut(ThreadUsage) -> anyhow::Result<Schedule> + Send,
+    run_iteration: impl FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>> + Send,
 ) -> anyhow::Result<()> {
     let shared = SharedLoop {
         state: Mutex::new(State {
             run_iteration,
-            due_at: Timestamp::ZERO,
             usage: ThreadUsage::default(),
             result: Ok(()),
         }),
-        standby_due_us: AtomicU64::new(Timestamp::MAX.as_micros()),
+        due_us: AtomicU64::new(read_clock().as_micros()),
         is_finished: AtomicBool::new(false),
     };
     let core_sets = partition_cores(&sched_getaffinity(None)?);
@@ -97,9 +85,13 @@ impl Drop for FinishGuard<'_> {
     }
 }
 
-impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
+impl<F: FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>>> SharedLoop<F> {
     fn is_finished(&self) -> bool {
         self.is_finished.load(Ordering::Relaxed)
+    }
+
+    fn read_due_time(&self) -> Timestamp {
+        Timestamp::from_micros(self.due_us.load(Ordering::Relaxed))
     }
 
     /// The primary may run on any core, so that the kernel still balances the load.
@@ -111,12 +103,11 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
                 sleep(TAKEOVER_DELAYS[0]);
                 continue;
             };
-            if state.due_at <= read_clock() {
+            if self.read_due_time() <= read_clock() {
                 self.run_iteration(&mut state, &mut counted_cpu_time);
             }
-            let due_at = state.due_at;
             drop(state);
-            sleep(due_at - read_clock());
+            sleep(self.read_due_time() - read_clock());
         }
     }
 
@@ -125,21 +116,20 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
         if let Err(error) = sched_setaffinity(None, cores) {
             tracing::warn!(%error, "cannot pin a standby thread, so it may stall with the primary");
         }
-        let read_due_time = || Timestamp::from_micros(self.standby_due_us.load(Ordering::Relaxed));
         let (mut counted_cpu_time, mut own_due_at) = (Duration::ZERO, None);
         while !self.is_finished() {
-            let (due_at, now) = (read_due_time(), read_clock());
+            let (due_at, now) = (self.read_due_time(), read_clock());
             let delay = match own_due_at == Some(due_at) {
                 true => CONTINUATION_DELAY,
                 false => takeover_delay,
             };
             if now < due_at + delay {
-                thread::sleep((due_at + delay - now).min(IDLE_INTERVAL));
+                thread::sleep(due_at + delay - now);
             } else if let Some(mut state) = self.state.try_lock() {
-                if read_due_time() == due_at {
+                if self.read_due_time() == due_at {
                     state.usage.standby_iteration_count += 1;
                     self.run_iteration(&mut state, &mut counted_cpu_time);
-                    own_due_at = Some(read_due_time());
+                    own_due_at = Some(self.read_due_time());
                 }
             } else {
                 thread::sleep(takeover_delay);
@@ -154,17 +144,13 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Schedule>> SharedLoop<F> {
         }
         let cpu_time = read_thread_cpu_time();
         state.usage.cpu_time += cpu_time - std::mem::replace(counted_cpu_time, cpu_time);
-        let standby_due_at;
-        (state.due_at, standby_due_at) = match (state.run_iteration)(state.usage) {
-            Ok(Schedule::At(due_at)) => (due_at, due_at),
-            Ok(Schedule::Idle(due_at)) => (due_at, Timestamp::MAX),
+        match (state.run_iteration)(state.usage) {
+            Ok(Some(due_at)) => self.due_us.store(due_at.as_micros(), Ordering::Relaxed),
             result => {
                 state.result = result.map(drop);
                 self.is_finished.store(true, Ordering::Relaxed);
-                (Timestamp::ZERO, Timestamp::MAX)
             }
-        };
-        (self.standby_due_us).store(standby_due_at.as_micros(), Ordering::Relaxed);
+        }
     }
 }
 
@@ -217,7 +203,7 @@ mod tests {
         let (primary, (sender, receiver)) = (thread::current().id(), mpsc::channel());
         let (mut stall, mut due_at, mut standby_count) = (Some(receiver), Timestamp::ZERO, 0);
         let sleep = |duration| match stall.take() {
-            Some(receiver) => receiver.recv_timeout(TIMEOUT).unwrap(),
+            Some(receiver) => receiver.recv_timeout(TIMEOUT).expect("no standby ran"),
             None => thread::sleep(duration),
         };
         run_with_standbys(sleep, |usage| {
@@ -226,26 +212,19 @@ mod tests {
             standby_count += u64::from(!is_primary);
             assert_eq!(usage.standby_iteration_count, standby_count);
             if standby_count >= 5 && is_primary {
-                return Ok(Schedule::Finished);
+                return Ok(None);
             } else if standby_count == 5 {
                 sender.send(()).unwrap();
             }
             due_at = read_clock() + Duration::from_millis(4);
-            Ok(Schedule::At(due_at))
+            Ok(Some(due_at))
         })
         .unwrap();
     }
 
     #[test]
-    fn idle_iteration_waits_for_the_primary_and_its_error_ends_the_loop() {
-        let mut iteration_count = 0;
-        let sleep = |_| thread::sleep(IDLE_INTERVAL + TAKEOVER_DELAYS[2]);
-        let result = run_with_standbys(sleep, |usage| {
-            assert_eq!(usage.standby_iteration_count, 0);
-            iteration_count += 1;
-            anyhow::ensure!(iteration_count < 2, "poll failed");
-            Ok(Schedule::Idle(read_clock()))
-        });
+    fn error_of_an_iteration_ends_every_thread() {
+        let result = run_with_standbys(thread::sleep, |_| anyhow::bail!("poll failed"));
         assert_eq!(result.unwrap_err().to_string(), "poll failed");
     }
 }
