@@ -54,7 +54,7 @@ only as fast as frames arrive, so the backlog cannot shrink. The next steps are 
 profile of the controller, whose CPU time rose by three quarters.
 
 # Second round: profiles
-The packet ring, the raw socket, the larger gateways and the shorter encodings below are not shipped. They only saved CPU or
+The packet ring and the raw socket [have returned](packet-ring.md). The larger gateways and the shorter encodings below are not shipped. They only saved CPU or
 bytes, and the agent frames' encoding could not read release 0.2.0's recordings.
 
 Costs are CPU µs for each call's 20 ms; 10,000 calls on 8 cores at 85% allow 13.6. Runs had 26 s of ramp and 12-24 s

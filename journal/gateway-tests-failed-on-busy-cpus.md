@@ -18,3 +18,25 @@ tests and their mocks, so the gateway is unchanged and the fixes cost nothing.
 
 The tests run in real time. A gateway whose iterations take over 40 ms declines adoptions by design, so they still need
 CPUs that are not heavily oversubscribed.
+
+## Second round: the suite overloaded its own CPUs
+
+Four copies of the suite ran at once on three CPUs, each with 96 threads. **8 of 20 runs failed before, and 0 of 12 after.**
+
+The guess was that admission's floor of 16 calls refused `invites_without_an_ack_...`. No run showed that, and ten other
+tests failed too. A trace of the event loops showed the common cause: a copy takes 2.4 cores in its first seconds, so threads
+waited 1.5 to 3 s for a core. The gateway then rightly timed out, on a lookup of `localhost` or an adoption.
+
+| Change | Runs that failed |
+|---|---|
+| None | 8 of 20 |
+| With standby threads, which add wake-ups | 4 of 4 |
+| The mock controller ends a finished test's calls, which ran for a drain's 20 s. And the three fixes below | 4 of 8 |
+| And the descriptor table is grown at the start: a wrong guess, reverted | 3 of 4 |
+| Instead, at most six clusters run on each core | 0 of 12 |
+
+| Test | Race | Fix |
+|---|---|---|
+| `invites_without_an_ack_...` | It needed 40 calls before 32 answers were 2 s old | It opens exactly 32 |
+| `former_owner_takes_the_call_back_...` | The controller invited the other gateway twice | The owner's re-INVITE must exceed every earlier one |
+| `packet_that_overtakes_the_answer_...` | Packets wait only 100 ms for the answer | A call whose answer took longer is repeated |
