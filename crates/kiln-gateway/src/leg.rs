@@ -219,9 +219,7 @@ impl MediaLink {
 
     async fn send_command(&self, leg_id: LegId, command: Command) {
         // Sending fails only after the event loop has ended, which `Leg::next_event` reports.
-        if self.commands.send((leg_id, command)).await.is_ok() {
-            self.node.wake();
-        }
+        _ = self.commands.send((leg_id, command)).await;
     }
 
     pub fn is_draining(&self) -> bool {
@@ -307,14 +305,7 @@ pub(crate) struct Leg {
 
 impl Drop for Leg {
     fn drop(&mut self) {
-        if self
-            .link
-            .commands
-            .try_send((self.id, Command::Cancel))
-            .is_ok()
-        {
-            self.link.node.wake();
-        }
+        _ = self.link.commands.try_send((self.id, Command::Cancel));
     }
 }
 
