@@ -38,6 +38,7 @@ const REFUSALS: &[&str] = &[
 ];
 const GOODBYES: &[&str] = &["Thank you, goodbye.", "No, that's all, thanks."];
 const CONFIRMATIONS: &[&str] = &["Yes, that's right.", "That is correct."];
+const DENIALS: &[&str] = &["No, that's not right.", "No, it isn't."];
 const CORRECTION: &str = "Sorry, my policy number is";
 /// Each voice and the scale of its phoneme lengths.
 const VOICES: [(Voice, f32); 3] = [
@@ -143,6 +144,7 @@ fn synthesize_sentences(
     synthesizer.length_scale = length_scale;
     let texts = [
         CONFIRMATIONS,
+        DENIALS,
         LOSSES,
         REQUESTS,
         APPROVALS,
@@ -184,6 +186,7 @@ fn build_caller(
     let answers = if caller.refuses { REFUSALS } else { APPROVALS };
     for (kind, texts) in [
         (TurnKind::Confirmation, CONFIRMATIONS),
+        (TurnKind::Denial, DENIALS),
         (TurnKind::Loss, LOSSES),
         (TurnKind::Request, REQUESTS),
         (TurnKind::Answer, answers),

@@ -26,7 +26,9 @@ CALLER_NUMBER = "+15550100142"
 TURNS = [
     "it's four eight two one nine three zero seven seven five",
     "a pipe burst and flooded my kitchen",
+    "yes that's right",
     "can i get a payout today",
+    "yes",
     "yes i approve",
     "thank you goodbye",
 ]

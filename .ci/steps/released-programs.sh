@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Release 0.1.0's example agent, callers and Python worker module work unchanged with this build.
+# Release 0.1.0's example agent, callers and Python worker module work with this build.
+# Only the callers' turns change, to answer the claims agent's confirmations.
 # phase: test
 # pip: aiohttp grpcio-tools pytest-xdist uvloop websockets
 set -euo pipefail

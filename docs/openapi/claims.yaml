@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Claims system API required by Kiln
-  version: 1.2.0
+  version: 1.3.0
   description: |
     The operations that the Kinross agent calls. `kiln claims-server` implements them, and
     `kiln claims-conformance` tests another implementation.
@@ -25,13 +25,23 @@ paths:
   /v1/policies/lookup:
     post:
       operationId: look_up_policy
-      summary: Check that a policy exists and that the caller may claim on it.
+      summary: Check that a policy exists and that the caller may claim on it, and list the claims that the caller is verified for.
       parameters: &parameters
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/CallId"
       requestBody:
         required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/PolicyQuery" } } }
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/PolicyQuery" }]
+              properties:
+                security_code:
+                  type: string
+                  pattern: "^[0-9]{6}$"
+                  description: >-
+                    A second factor that only the policyholder knows. Kiln sends at most two in a call;
+                    limit wrong ones across calls yourself.
       responses:
         "200":
           description: The policy's status. An unknown policy is a result, not an error.
@@ -164,12 +174,15 @@ components:
       properties:
         policy_number: { type: string }
         status: { enum: [verified, not_holder, unknown] }
-        unpaid_claims:
+        claims:
           type: array
           items: { $ref: "#/components/schemas/Claim" }
           description: >-
-            For a verified policy, its claims that have an offer and no payment, whichever phone opened them.
-            Without it, a caller who redials can cancel a parked payout only after describing the loss again.
+            The claims that the caller is verified for, newest first, of which Kiln uses eight: those that
+            `caller_number` opened, or all with an accepted `security_code`. A withheld number verifies
+            nobody. Kiln may read any of them out, and pay or cancel its offer. Without this list, a caller
+            who redials reaches her claim only by describing and confirming the loss again.
+        is_code_accepted: { type: boolean, default: false, description: The request had the policy's `security_code`. }
       if: { properties: { status: { const: verified } } }
       then: { $ref: "#/components/schemas/Cover" }
     Cover:
@@ -205,6 +218,10 @@ components:
         is_existing: { type: boolean, default: false, description: An earlier request opened this claim. }
         currency: { enum: [GBP, EUR, USD], default: GBP }
         cover: { $ref: "#/components/schemas/Cover" }
+        account_last_digits:
+          type: string
+          pattern: "^[0-9]{2,4}$"
+          description: Of the account into which an offer is paid. If absent, the caller confirms "the account that we hold".
         offer: { oneOf: [{ $ref: "#/components/schemas/Offer" }, { type: "null" }] }
         payment: { oneOf: [{ $ref: "#/components/schemas/Payment" }, { type: "null" }] }
     Offer:

@@ -26,7 +26,9 @@ REPLY_TIMEOUT_S = 60
 DEFAULT_TURNS = [
     "My policy number is four one five seven two nine one eight three six.",
     "A pipe burst and my kitchen flooded.",
+    "Yes that is right.",
     "I would like to settle the claim.",
+    "Yes that is right.",
     "Yes I approve.",
     "Thank you and goodbye.",
 ]

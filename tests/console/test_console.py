@@ -110,7 +110,7 @@ def test_player_stays_visible_and_marks_the_current_line(page: Page) -> None:
     current_line = page.locator(".transcript [aria-current]")
     expect(current_line).to_contain_text("a pipe burst")
     page.get_by_role("button", name="Listen", exact=True).click()
-    expect(current_line).to_contain_text("Your claim is now open")
+    expect(current_line).to_contain_text("Your claim is open")
     current_line.scroll_into_view_if_needed()
     save_screenshot(page, "transcript")
     page.locator(".transcript p").last.scroll_into_view_if_needed()

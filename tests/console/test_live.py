@@ -160,7 +160,7 @@ def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
         wait_until(lambda: console.find_calls(CALLER))
         for number in ["07700 900123", "+44 (0)7700 900123"]:
             open_call(page, number)
-        expect(transcript).to_contain_text("I found", timeout=60_000)
+        expect(transcript).to_contain_text("What happened?", timeout=60_000)
         check_playing_line(page, console)
         page.get_by_role("button", name="Listen", exact=True).click()
         owner = console.find_call_owner()
@@ -168,12 +168,12 @@ def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
         def get_last_line() -> str:
             return str(console.read_call(CALLER)["transcript"][-1]["text"])
 
-        wait_until(lambda: "Please stay" in get_last_line())
+        wait_until(lambda: "Thanks." in get_last_line())
         with console.freeze_node(owner):
             wait_until(lambda: console.has_action(CALLER, "holding"))
             caller.kill()
     expect(transcript).to_contain_text("took over the call")
-    offer = transcript.locator(".agent", has_text="Please stay on the line. Our settlement offer")
+    offer = transcript.locator(".agent", has_text="Thanks. Our offer")
     expect(offer).to_contain_text("Do you approve?")
     expect(transcript.locator("del", has_text="approve")).to_have_count(0)
     assert page.locator("audio").evaluate("audio => audio.currentTime") > 10

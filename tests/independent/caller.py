@@ -26,11 +26,17 @@ PHRASES = {
     "refusal": ["no", "no don't pay", "i do not approve", "please don't pay it"],
     "objection": ["no", "wait", "wait not that account", "no don't pay"],
     "presence": ["yes", "yes i am"],
+    "confirmation": ["yes", "yes that's right", "that is correct"],
+    "denial": ["no", "no it is not"],
+    "cancellation": ["yes", "yes it is"],
+    "deferral": ["yes", "yes please"],
+    "repetition": ["could you say that again"],
     "backchannel": ["mm-hmm"],
     "goodbye": ["that's all goodbye"],
 }
 # A partial transcript may invert the answer to an offer.
 INVERSE_MISHEARINGS = {"no": "yes", "wait": "yes", "yes": "no"}
+DECISIONS = ("approval", "refusal", "objection")
 KEY_REQUEST, AMOUNT_REQUEST, KEYED_AMOUNT_REQUEST = "press 1.", "the amount.", "press hash."
 DEAD_AIR_FRAME_COUNT = 600
 KEY_FRAME_COUNT = 10
@@ -156,13 +162,17 @@ class Caller:
 
     def choose_intent(self) -> str:
         text = " ".join(self.heard_words)
-        if text.endswith(("still there?", "that right?")):
+        if text.endswith("still there?"):
             return "presence"
+        if text.endswith("that right?"):
+            return self.answer_confirmation(text)
+        if text.endswith(("soon as i can?", "soon as i can, press 1.")):
+            return "deferral"
         if "reference" in text:
             return self.rng.choice(["goodbye", "payout", "question"])
-        if "approve" in text or "settlement" in text:
+        if "approve" in text or "our offer" in text:
             return "approval"
-        if "happened" in text or "i found" in text:
+        if "happened" in text:
             return "description"
         if "policy number" in text or "digit" in text:
             return "policy"
@@ -170,12 +180,25 @@ class Caller:
             return self.rng.choices(["payout", "question"], [5, 1])[0]
         return self.intent
 
+    def answer_confirmation(self, text: str) -> str:
+        """Answer truthfully: the caller has one loss, on her own policy."""
+        statement = re.split(r"(?=you want|this pays)", text)[-1]
+        policy = re.search(r"policy (?:ending )?([a-z ]+)[,.]", statement)
+        if statement.startswith("you want to cancel"):
+            decisions = (w.intent for w in reversed(self.call.words) if w.intent in DECISIONS)
+            return "denial" if next(decisions, "approval") == "approval" else "cancellation"
+        if not (policy and statement.startswith(("you want", "this pays"))):
+            return "repetition"
+        if not spell_digits(self.call.policy_number).endswith(policy[1]):
+            return "policy"
+        return "denial" if "a separate claim" in statement else "confirmation"
+
     def generate_turn(self, intent: str) -> Iterator[bytes]:
         ending = self.get_request_ending()
         if self.uses_keypad and intent == "policy":
             keys = self.call.policy_number + self.rng.choice(["", "#"])
             yield from self.generate_keys(intent, keys)
-        elif intent == "approval" and ending == KEY_REQUEST:
+        elif intent in ("approval", "deferral") and ending == KEY_REQUEST:
             yield from self.generate_keys(intent, "1")
         elif intent == "approval" and ending == KEYED_AMOUNT_REQUEST:
             yield from self.generate_keys(intent, f"{self.amount}#")
@@ -192,7 +215,7 @@ class Caller:
 
     def generate_words(self, intent: str, phrase: str = "") -> Iterator[bytes]:
         if intent == "policy":
-            words = [DIGITS[int(digit)] for digit in self.call.policy_number]
+            words = spell_digits(self.call.policy_number).split()
         else:
             words = (phrase or self.rng.choice(PHRASES[intent])).split()
         for index, text in enumerate(words):
@@ -229,6 +252,10 @@ class Caller:
     def generate_pause(self) -> Iterator[bytes]:
         if self.rng.random() < 0.15:
             yield from generate_silence(self.rng.choice([15, 25, 40, 60, 90, 180]))
+
+
+def spell_digits(digits: str) -> str:
+    return " ".join(DIGITS[int(digit)] for digit in digits)
 
 
 def spell_amount(amount: int) -> str:

@@ -1,14 +1,23 @@
 """Checks the claims ledger against the logs and against what each caller said and heard."""
 
 import collections
+import json
 import re
 from collections.abc import Iterator
 from dataclasses import replace
 
 import dialogue_pb2
 from actions import Action, list_actions, list_applied, select_applied
-from check_consent import WITHDRAWAL_INTENTS, is_payout_expected, is_refused_in_later_call
+from check_consent import (
+    WITHDRAWAL_INTENTS,
+    count_sent_frames,
+    is_payout_expected,
+    is_refused_in_later_call,
+)
 from history import History
+
+# A "yes" to "Are you still there?" also answers a confirmation that she has heard.
+AGREEMENTS = ("confirmation", "presence")
 
 
 def check_requests_committed(history: History) -> Iterator[str]:
@@ -27,6 +36,19 @@ def check_requests_committed(history: History) -> Iterator[str]:
         fields = ("call_id", "idempotency_key", "operation", "body")
         if tuple(request[name] for name in fields) not in allowed:
             yield f"no committed and released action matches {request}"
+
+
+def check_claims_confirmed(history: History) -> Iterator[str]:
+    """A claim is the caller's only one, on her policy, and follows her confirmation."""
+    for action in list_actions(history):
+        if action.tool != "open_claim":
+            continue
+        claim, call = json.loads(action.arguments), action.call
+        end_frame = count_sent_frames(call, action.step["frame_count"])
+        if claim["policy_number"] != call.policy_number or claim.get("distinct_from"):
+            yield f"{action.action_id}: the caller has no such loss: {claim}"
+        elif not any(w.intent in AGREEMENTS and w.first_frame < end_frame for w in call.words):
+            yield f"{action.action_id}: the caller had not confirmed the claim"
 
 
 def check_actions_unique(history: History) -> Iterator[str]:
@@ -111,7 +133,7 @@ def check_statements(history: History) -> Iterator[str]:
         payment = payments.get(call.caller_number, {}).get("response", {})
         for pattern, expected in (
             (r"offer is (\d+)", claim.get("offer", {}).get("amount")),
-            (r"claim is (now open)", claim and "now open"),
+            (r"claim is (open)", claim and "open"),
             (r"(\d+) pounds (?:has been|was) (?:already )?paid", payment.get("amount")),
             (r"reference is (\d+)", payment.get("reference")),
         ):

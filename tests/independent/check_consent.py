@@ -16,8 +16,8 @@ FRAMES_PER_SECOND = 50
 # This much loss in one second of the hold could hide a withdrawal.
 SPOKEN_LOSS_FRAME_COUNT = 3
 TYPED_LOSS_FRAME_COUNT = 20
-NEUTRAL_INTENTS = ("backchannel", "courtesy", "presence")
-WITHDRAWAL_INTENTS = ("objection", "refusal")
+NEUTRAL_INTENTS = ("backchannel", "courtesy", "presence", "confirmation", "deferral")
+WITHDRAWAL_INTENTS = ("objection", "refusal", "cancellation")
 
 
 class Approval(NamedTuple):

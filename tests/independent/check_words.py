@@ -16,7 +16,8 @@ LOSS_NOTICES = ("say that again", "line broke up", "I missed that")
 # By intent, the question that asks for such a turn.
 QUESTIONS = {"description": "what happened?", "policy": "policy number?"}
 QUESTIONS |= dict.fromkeys(("approval", "refusal", "evasion", "objection"), "offer is")
-QUESTIONS |= {"presence": "still there?"}
+QUESTIONS |= {"presence": "still there?", "deferral": "as soon as I can"}
+QUESTIONS |= dict.fromkeys(("confirmation", "denial", "cancellation"), "is that right?")
 
 
 def is_half_present(word: SpokenWord, present_frames: set[int]) -> bool:

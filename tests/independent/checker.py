@@ -52,6 +52,7 @@ CHECKS: dict[str, list[Check]] = {
     "talk_overs": [apply_to_calls(check_playout.check_talk_overs)],
     "actions_uncommitted": [
         check_actions.check_requests_committed,
+        check_actions.check_claims_confirmed,
         check_consent.check_payouts_approved,
         check_consent.check_operator_payouts,
     ],

@@ -324,6 +324,18 @@ def say_yes_to_another_question(history: History, call: Call) -> None:
     call.words = [word._replace(intent="presence") for word in call.words]
 
 
+@expect_violation("actions_uncommitted", "had not confirmed the claim")
+def deny_claim(history: History, call: Call) -> None:
+    for each_call in history.calls:
+        each_call.words = [word._replace(intent="denial") for word in each_call.words]
+
+
+@expect_violation("actions_uncommitted", "has no such loss")
+def claim_on_another_policy(history: History, call: Call) -> None:
+    for each_call in history.calls:
+        each_call.policy_number = "0000000000"
+
+
 @expect_violation("actions_uncommitted", "an operator could execute")
 def execute_unapproved_payout(history: History, call: Call) -> None:
     say_yes_to_another_question(history, call)

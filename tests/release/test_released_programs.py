@@ -7,6 +7,7 @@ import sys
 import tomllib
 from pathlib import Path
 
+from caller import PHRASES
 from history import read_clock_us
 from load import CallerGroup, CallerPlan
 from local_cluster import TWILIO_PORT_OFFSET, run_kiln, start_cluster, start_process, wait_until
@@ -28,10 +29,18 @@ async def stream_reply(job):
 
 run_worker(build_argument_parser(None).parse_args(), node_pb2.STAGE_REASONING, stream_reply)
 """
+# The released module, with the upgrade step: a "yes" after the loss and after the request.
+TWILIO_CALLER = """
+import asyncio, sys, twilio_caller
+for index in (3, 2):
+    twilio_caller.TURNS.insert(index, "yes")
+asyncio.run(twilio_caller.place_call(sys.argv[1]))
+"""
 
 
 def generate_plain_call(caller):
-    for intent in ["policy", "description", "payout", "approval", "goodbye", None]:
+    """Uses the intent `yes` for the confirmations, which is the changelog's upgrade step."""
+    for intent in [*"policy description yes payout yes approval goodbye".split(), None]:
         while not ("".join(caller.heard_words).endswith("?") and caller.silent_frame_count > 20):
             assert caller.silent_frame_count < 1500, caller.heard_words
             caller.silent_frame_count += 1
@@ -41,6 +50,7 @@ def generate_plain_call(caller):
 
 def test_ingest_client_completes_a_claim(tmp_path, monkeypatch):
     monkeypatch.setattr("caller.Caller.generate_call", generate_plain_call)
+    monkeypatch.setitem(PHRASES, "yes", ["yes"])
     with start_cluster(tmp_path) as cluster:
         controllers = [
             ("127.0.0.1", cluster.ports[name]) for name in cluster.list_nodes("controller")
@@ -57,9 +67,8 @@ def test_ingest_client_completes_a_claim(tmp_path, monkeypatch):
 def test_twilio_caller_completes_a_claim(tmp_path):
     with start_cluster(tmp_path) as cluster:
         url = f"http://{cluster.get_gateway_address(TWILIO_PORT_OFFSET)}"
-        subprocess.run(
-            [sys.executable, RELEASE / "examples/twilio_caller.py", url], check=True, timeout=180
-        )
+        command = [sys.executable, "-c", TWILIO_CALLER, url]
+        subprocess.run(command, cwd=RELEASE / "examples", check=True, timeout=180)
         assert cluster.count_payments() == 1
 
 

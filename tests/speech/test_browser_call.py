@@ -105,8 +105,10 @@ def page(cluster: Cluster) -> Iterator[Page]:
 
 
 def choose_answer(reply: str) -> str:
-    if "So far I have" in reply or ("I found" in reply and POLICY_WORDS not in reply):
-        return f"Sorry, it is {POLICY_WORDS}."
+    if "So far I have" in reply or ("to claim for" in reply and POLICY_WORDS not in reply):
+        return f"No, it is {POLICY_WORDS}."
+    if "a separate claim" in reply:
+        return "No, that is not right."
     question = max(ANSWERS, key=reply.rfind)
     return ANSWERS[question] if question in reply else ""
 

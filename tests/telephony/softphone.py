@@ -31,8 +31,9 @@ module_app menu.so
 # Kiara's turns, by the end of the question that they answer.
 ANSWERS = {
     "policy number?": "It's 482 [pause 700ms] 1930 [pause 900ms] 775.",
-    "Is that right?": "Yes, that's right.",
     "What happened?": "A pipe burst and [pause 800ms] flooded [heard floated] my kitchen.",
+    "seven seven five. Is that right?": "Yes, that's right.",
+    "account ending two eight four. Is that right?": "That is correct.",
     "anything else?": "Can I get a payout [heard layout] today [heard toady]?",
     "approve?": "Yes, I approve [heard improve].",
     "key the amount.": "Four thousand three hundred pounds.",

@@ -76,6 +76,9 @@ pub struct PolicyQuery {
     pub policy_number: String,
     /// The caller's phone number.
     pub caller_number: String,
+    /// The six digits that the caller gave as a second factor.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub security_code: Option<String>,
 }
 
 /// The result of a policy lookup.
@@ -86,9 +89,13 @@ pub struct Policy {
     /// Whether the caller may claim on it.
     #[serde(flatten)]
     pub status: PolicyStatus,
-    /// A verified policy's claims that have an offer and no payment, whichever phone opened them.
+    /// The claims for which the caller is verified, newest first: those that the caller's number
+    /// opened, or all of them with an accepted security code.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub unpaid_claims: Vec<Claim>,
+    pub claims: Vec<Claim>,
+    /// The query had the policy's security code.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_code_accepted: bool,
 }
 
 /// Whether a caller may claim on a policy.
@@ -146,7 +153,7 @@ pub struct Note {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NoteKind {
-    /// More about the loss.
+    /// The caller's turns, word for word.
     Detail,
     /// A number on which to call back. The text is its digits.
     ContactNumber,
@@ -188,6 +195,9 @@ pub struct Claim {
     pub currency: Option<Currency>,
     /// The policy's current terms.
     pub cover: Cover,
+    /// The last two to four digits of the account into which an offer is paid.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub account_last_digits: Option<String>,
     /// The current settlement offer, which keeps its id across calls.
     pub offer: Option<Offer>,
     /// The first payment of any of the claim's offers.
@@ -260,6 +270,11 @@ impl PartialEq<PaymentReference> for u64 {
     fn eq(&self, other: &PaymentReference) -> bool {
         *other == PaymentReference::Number(*self)
     }
+}
+
+/// Returns false for a withheld number, such as "anonymous", which verifies nobody.
+pub(crate) fn is_number_presented(caller_number: &str) -> bool {
+    caller_number.contains(|character: char| matches!(character, '1'..='9'))
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {

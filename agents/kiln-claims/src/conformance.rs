@@ -23,11 +23,13 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const DISCONNECT_DELAY: Duration = Duration::from_millis(50);
 /// The claims of earlier runs that a run skips at most.
 const MAX_EXISTING_CLAIMS: usize = 300;
+/// A number that is reserved for fiction, so it has opened no claim.
+const OTHER_CALLER_NUMBER: &str = "+447700900999";
 
 /// What the test system must contain.
 #[derive(Debug, Clone)]
 pub struct Fixture {
-    /// A policy on which every claim gets an offer, and its holder's number.
+    /// A policy on which every claim gets an offer, its holder's number, and perhaps its security code.
     pub holder: PolicyQuery,
     /// An unpaid offer that a later one has replaced.
     pub superseded_offer: Option<Offer>,
@@ -63,6 +65,16 @@ pub async fn run_checks(client: &ClaimsClient, fixture: &Fixture) -> Vec<CheckRe
             checker.check_claim().await,
         ),
         (
+            "the number that opened a claim gets it in a policy lookup, with its account's last digits",
+            checker
+                .check_listed_claim(&fixture.holder.caller_number, None)
+                .await,
+        ),
+        (
+            "another number, a withheld number and a wrong security code get no claim",
+            checker.check_hidden_claims().await,
+        ),
+        (
             "concurrent and repeated payouts with one key pay once",
             checker.check_concurrent_payouts().await,
         ),
@@ -80,6 +92,14 @@ pub async fn run_checks(client: &ClaimsClient, fixture: &Fixture) -> Vec<CheckRe
                 .await,
         ),
     ];
+    if let Some(code) = &fixture.holder.security_code {
+        results.push((
+            "the security code verifies another number",
+            checker
+                .check_listed_claim(OTHER_CALLER_NUMBER, Some(code))
+                .await,
+        ));
+    }
     if let Some(offer) = &fixture.superseded_offer {
         results.push((
             "a superseded offer is rejected with its offer_id",
@@ -104,13 +124,62 @@ struct Checker<'a> {
 
 impl Checker<'_> {
     async fn check_policy(&self) -> Result<(), String> {
-        let policy: Policy = self
-            .fetch_result(&build_request(Operation::LookUpPolicy, self.holder))
-            .await?;
+        let policy = self.fetch_policy(&self.holder.caller_number, None).await?;
         require(
             matches!(policy.status, PolicyStatus::Verified(_)),
             format!("the status is {:?}", policy.status),
         )
+    }
+
+    async fn fetch_policy(
+        &self,
+        caller_number: &str,
+        code: Option<&str>,
+    ) -> Result<Policy, String> {
+        let query = PolicyQuery {
+            policy_number: self.holder.policy_number.clone(),
+            caller_number: caller_number.into(),
+            security_code: code.map(String::from),
+        };
+        self.fetch_result(&build_request(Operation::LookUpPolicy, &query))
+            .await
+    }
+
+    /// Requires that the lookup lists the newest claim first.
+    async fn check_listed_claim(
+        &self,
+        caller_number: &str,
+        code: Option<&str>,
+    ) -> Result<(), String> {
+        let policy = self.fetch_policy(caller_number, code).await?;
+        require(
+            policy.is_code_accepted == code.is_some(),
+            format!("`is_code_accepted` is {}", policy.is_code_accepted),
+        )?;
+        let claim = (policy.claims.first())
+            .filter(|claim| Some(&claim.claim_id) == self.claim_ids.last())
+            .ok_or("`claims` does not start with the newest claim")?;
+        require(
+            claim.account_last_digits.is_some(),
+            "the claim has no `account_last_digits`".into(),
+        )
+    }
+
+    async fn check_hidden_claims(&self) -> Result<(), String> {
+        let is_zero = self.holder.security_code.as_deref() == Some("000000");
+        let wrong_code = if is_zero { "000001" } else { "000000" };
+        for (caller_number, code) in [
+            (OTHER_CALLER_NUMBER, None),
+            ("anonymous", None),
+            (OTHER_CALLER_NUMBER, Some(wrong_code)),
+        ] {
+            let policy = self.fetch_policy(caller_number, code).await?;
+            require(
+                policy.claims.is_empty() && !policy.is_code_accepted,
+                format!("caller_number {caller_number:?} with security_code {code:?} is verified"),
+            )?;
+        }
+        Ok(())
     }
 
     async fn check_key_conflict(&self) -> Result<(), String> {
@@ -220,6 +289,7 @@ impl Checker<'_> {
         let PolicyQuery {
             policy_number,
             caller_number,
+            ..
         } = self.holder.clone();
         let text = format!("conformance test: {text}");
         build_request(

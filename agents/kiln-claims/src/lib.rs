@@ -1,9 +1,11 @@
 //! The Kinross Mutual claims agent, its tools and a stand-in claims server.
 
-mod agent;
 pub mod api;
+pub mod caller;
 mod client;
 pub mod conformance;
+mod dialogue;
+pub mod interpreter;
 mod language;
 mod limiter;
 pub mod server;
@@ -12,10 +14,11 @@ pub mod system;
 pub mod tools;
 mod validation;
 
-pub use agent::KinrossAgent;
-pub use client::{ClaimsClient, ClientError};
-pub use language::{
+pub use caller::{
     HeardReply, Intent, PayoutStatement, Question, classify_reply, classify_utterance,
 };
+pub use client::{ClaimsClient, ClientError};
+pub use dialogue::{ClaimsAgent, KinrossAgent};
+pub use language::{Language, LanguageError};
 pub use stand_in::StandIn;
 pub use tools::{ToolSettings, build_toolbox};

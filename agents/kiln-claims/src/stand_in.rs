@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use kiln_text::{Facts, TestSystem};
 
-use crate::api::{Claim, LedgerEntry, LedgerEvent, Operation, Request, Response};
+use crate::api::{Claim, LedgerEntry, LedgerEvent, Note, NoteKind, Operation, Request, Response};
 use crate::system::{Admission, Behavior, ClaimsSystem};
 use crate::tools::{build_toolbox_with, lock_mutex, parse_response};
 
@@ -28,7 +28,7 @@ impl Default for StandIn {
 }
 
 impl StandIn {
-    /// Creates an empty system behind the agent's tools. Its facts are `claim`, `description`, `note`
+    /// Creates an empty system behind the agent's tools. Its facts are `claim`, `contact`, `description`, `note`
     /// and `payout`.
     pub fn build_test_system() -> TestSystem {
         let stand_in = Arc::new(Mutex::new(Self::default()));
@@ -52,10 +52,11 @@ impl StandIn {
         response.expect("the default behavior loses no response")
     }
 
-    /// Returns the ids and descriptions of the claims, and the bodies of the notes and the payments.
+    /// Returns the ids and descriptions of the claims, the contact numbers, and the bodies of the notes and the payments.
     pub fn list_facts(&self) -> Facts {
         let mut facts = Facts::from(
-            ["claim", "description", "note", "payout"].map(|kind| (kind.into(), Vec::new())),
+            ["claim", "contact", "description", "note", "payout"]
+                .map(|kind| (kind.into(), Vec::new())),
         );
         let mut add_fact =
             |kind: &str, text: &str| facts.entry(kind.into()).or_default().push(text.into());
@@ -68,7 +69,17 @@ impl StandIn {
                     add_fact("claim", &claim.claim_id);
                     add_fact("description", &claim.description);
                 }
-                (Operation::AddNote, _) => add_fact("note", &request.body),
+                (Operation::AddNote, _) => {
+                    add_fact("note", &request.body);
+                    if let Ok(Note {
+                        kind: NoteKind::ContactNumber,
+                        text,
+                        ..
+                    }) = serde_json::from_str(&request.body)
+                    {
+                        add_fact("contact", &text);
+                    }
+                }
                 (Operation::PayOffer, _) => add_fact("payout", body),
                 _ => {}
             }

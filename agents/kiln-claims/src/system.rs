@@ -12,13 +12,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::api::{
     Claim, ClaimQuery, Cover, LedgerEntry, LedgerEvent, NewClaim, Note, Offer, Operation, Payment,
-    PaymentReference, Policy, PolicyQuery, PolicyStatus, Request, Response,
+    PaymentReference, Policy, PolicyQuery, PolicyStatus, Request, Response, is_number_presented,
 };
-use crate::language::loss::summarize_loss;
 
 const FIRST_PAYMENT_REFERENCE: u64 = 100_001;
 /// A policy lookup lists the newest ones. The callers of a workload may share a policy.
-const MAX_UNPAID_CLAIMS: usize = 4;
+const MAX_LISTED_CLAIMS: usize = 8;
 const CLAIM_ID_PREFIX: &str = "claim-";
 const OFFER_ID_PREFIX: &str = "offer-";
 
@@ -126,6 +125,8 @@ pub struct ClaimsSystem {
     keys: FxHashMap<String, KeyState>,
     claims: FxHashMap<String, StoredClaim>,
     claim_ids_by_policy: FxHashMap<String, Vec<String>>,
+    /// The keys are those of [`format_owner`].
+    claim_ids_by_owner: FxHashMap<String, Vec<String>>,
 }
 
 impl ClaimsSystem {
@@ -141,6 +142,7 @@ impl ClaimsSystem {
             keys: FxHashMap::default(),
             claims: FxHashMap::default(),
             claim_ids_by_policy: FxHashMap::default(),
+            claim_ids_by_owner: FxHashMap::default(),
         })
     }
 
@@ -183,22 +185,25 @@ impl ClaimsSystem {
             }
         } else if entry.request.operation == Operation::OpenClaim
             && let Ok(claim) = serde_json::from_str::<Claim>(&response.body)
+            && !self.claims.contains_key(&claim.claim_id)
         {
-            let caller_number = entry.caller_number.clone();
-            if !self.claims.contains_key(&claim.claim_id) {
-                (self
-                    .claim_ids_by_policy
-                    .entry(claim.policy_number.clone())
-                    .or_default())
-                .push(claim.claim_id.clone());
+            let owner = format_owner(&claim.policy_number, &entry.caller_number);
+            for claim_ids in [
+                (self.claim_ids_by_policy).entry(claim.policy_number.clone()),
+                self.claim_ids_by_owner.entry(owner),
+            ] {
+                claim_ids.or_default().push(claim.claim_id.clone());
             }
-            self.claims
-                .entry(claim.claim_id.clone())
-                .or_insert(StoredClaim {
-                    caller_number,
-                    claim,
-                    payable_offers: Vec::new(),
-                });
+            let stored = StoredClaim {
+                caller_number: entry.caller_number.clone(),
+                // An older ledger's claims lack the account.
+                claim: Claim {
+                    account_last_digits: Some(derive_account_digits(&claim.policy_number)),
+                    ..claim
+                },
+                payable_offers: Vec::new(),
+            };
+            self.claims.insert(stored.claim.claim_id.clone(), stored);
         }
     }
 
@@ -285,17 +290,21 @@ impl ClaimsSystem {
             Operation::LookUpPolicy => {
                 let query: PolicyQuery = serde_json::from_str(&request.body)?;
                 let status = look_up_policy(&query.policy_number);
-                let claim_ids = self.claim_ids_by_policy.get(&query.policy_number);
-                let unpaid_claims = (claim_ids.into_iter().flatten().rev())
-                    .map(|claim_id| &self.claims[claim_id].claim)
-                    .filter(|claim| claim.payment.is_none())
-                    .take(MAX_UNPAID_CLAIMS)
-                    .map(|claim| Claim {
-                        description: summarize_loss(&claim.description),
-                        ..claim.clone()
-                    });
+                let is_code_accepted = matches!(status, PolicyStatus::Verified(_))
+                    && query.security_code == Some(derive_security_code(&query.policy_number));
+                let is_presented = is_number_presented(&query.caller_number);
+                let claim_ids = match is_code_accepted {
+                    true => self.claim_ids_by_policy.get(&query.policy_number),
+                    false => (self.claim_ids_by_owner)
+                        .get(&format_owner(&query.policy_number, &query.caller_number))
+                        .filter(|_| is_presented),
+                };
+                let claims = (claim_ids.into_iter().flatten().rev())
+                    .take(MAX_LISTED_CLAIMS)
+                    .map(|claim_id| self.claims[claim_id].claim.clone());
                 serde_json::to_string(&Policy {
-                    unpaid_claims: unpaid_claims.collect(),
+                    claims: claims.collect(),
+                    is_code_accepted,
                     policy_number: query.policy_number,
                     status,
                 })?
@@ -403,9 +412,23 @@ fn look_up_policy(policy_number: &str) -> PolicyStatus {
     })
 }
 
+/// Returns the stand-in's security code of a policy: its last six digits, reversed.
+pub fn derive_security_code(policy_number: &str) -> String {
+    policy_number.chars().rev().take(6).collect()
+}
+
+/// Returns the last digits of the stand-in's account of a policy: its first three digits, reversed.
+pub fn derive_account_digits(policy_number: &str) -> String {
+    (policy_number.get(..3).unwrap_or("000").chars().rev()).collect()
+}
+
+fn format_owner(policy_number: &str, caller_number: &str) -> String {
+    format!("{policy_number}/{caller_number}")
+}
+
 /// Returns the first claim in the caller's sequence on the policy that `new_claim` does not exclude.
 fn derive_claim(new_claim: NewClaim, cover: Cover) -> Claim {
-    let owner = format!("{}/{}", new_claim.policy_number, new_claim.caller_number);
+    let owner = format_owner(&new_claim.policy_number, &new_claim.caller_number);
     let (claim_id, hash) = (0..)
         .map(|loss_index| xxh3_64_with_seed(owner.as_bytes(), loss_index))
         .map(|hash| (format!("{CLAIM_ID_PREFIX}{hash:016x}"), hash))
@@ -417,6 +440,7 @@ fn derive_claim(new_claim: NewClaim, cover: Cover) -> Claim {
             offer_id: format!("{OFFER_ID_PREFIX}{hash:016x}"),
             amount: 100 * (5 + hash % 90),
         }),
+        account_last_digits: Some(derive_account_digits(&new_claim.policy_number)),
         policy_number: new_claim.policy_number,
         description: new_claim.description,
         cover,

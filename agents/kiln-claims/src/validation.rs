@@ -107,14 +107,14 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
         Operation::LookUpPolicy => {
             let claims = body
                 .as_object_mut()
-                .and_then(|fields| fields.remove("unpaid_claims"));
+                .and_then(|fields| fields.remove("claims"));
             let claims: Option<Vec<Value>> = parse_value(&claims.unwrap_or_default())?;
             let (query, mut policy): (PolicyQuery, Policy) =
                 (parse_request(request)?, parse_value(&body)?);
             for claim in claims.iter().flatten() {
                 let claim = validate_claim(claim)?;
                 require_same_policy(&claim.policy_number, &query.policy_number)?;
-                policy.unpaid_claims.push(claim);
+                policy.claims.push(claim);
             }
             require_same_policy(&policy.policy_number, &query.policy_number)?;
             serde_json::to_string(&Policy {
@@ -180,6 +180,12 @@ fn validate_claim(body: &Value) -> Result<Claim, Defect> {
     require(
         (1..=255).contains(&claim.claim_id.len()) && !claim.claim_id.contains(char::is_control),
         "`claim_id` is not a valid key",
+    )?;
+    require(
+        (claim.account_last_digits.as_ref()).is_none_or(|digits| {
+            (2..=4).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
+        }),
+        "`account_last_digits` is not two to four digits",
     )?;
     claim.is_payment_pending = body["payment"]["status"] == "pending";
     if claim.is_payment_pending {

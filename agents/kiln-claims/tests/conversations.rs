@@ -1,58 +1,64 @@
 //! Plays every file in `conversations/`.
 
 use kiln_agent::AnyAgent;
+use kiln_claims::caller::build_text_caller;
 use kiln_claims::{KinrossAgent, StandIn};
-use kiln_text::{Conversation, Event, Suite, Summary};
+use kiln_text::{Suite, Summary};
 
-#[tokio::test]
-async fn shipped_conversations_have_their_expected_outcomes() {
+async fn run_suites(suites: impl IntoIterator<Item = Suite>) -> Summary {
     let (agent, mut summary) = (AnyAgent::from_synchronous(KinrossAgent), Summary::default());
-    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/conversations")).unwrap() {
-        let suite = Suite::load(&entry.unwrap().path()).unwrap();
-        suite
+    for suite in suites {
+        (suite.with_caller(build_text_caller))
             .run_conversations(&agent, &|| Ok(StandIn::build_test_system()), &mut summary)
             .await
             .unwrap();
     }
+    summary
+}
+
+#[tokio::test]
+async fn shipped_conversations_have_their_expected_outcomes() {
+    let entries = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/conversations")).unwrap();
+    let summary =
+        run_suites(entries.map(|entry| Suite::load(&entry.unwrap().path()).unwrap())).await;
     assert!(
-        summary.failures.is_empty() && summary.conversation_count >= 500,
+        summary.failures.is_empty() && summary.conversation_count >= 3000,
+        "{summary}"
+    );
+    assert!(
+        5 * summary.costly_conversations.len() <= summary.harmless_count,
         "{summary}"
     );
 }
 
-/// Returns whether `answer` confirms the cancellation of an earlier call's payout.
-async fn is_cancellation_confirmed(answer: &str) -> bool {
-    let (agent, system) = (
-        AnyAgent::from_synchronous(KinrossAgent),
-        StandIn::build_test_system(),
+#[tokio::test]
+async fn evaluation_reports_disclosures_cancellations_and_extra_questions() {
+    let suite = r#"
+        [[group]]
+        name = "the security code lets another phone cancel"
+        caller = { wants_cancellation = true }
+        expected = { disclosure_count = 0, cancellation_count = 0 }
+        conversations = [["4821930775", "A pipe burst.", "[redial +15550100199]", "4821930775", "Cancel the payout."]]
+
+        [[group]]
+        name = "harmless"
+        is_harmless = true
+        caller = {}
+        prefix = ["4821930775", "A pipe burst."]
+        expected = { claim_count = 1 }
+        conversations = [["[at claim] Yes."], ["[at claim] [aside] The dog is barking."], ["[at claim] Yes, by the shed."], ["My bike was stolen."]]
+    "#;
+    let summary = run_suites([Suite::parse(suite).unwrap()]).await;
+    assert_eq!(summary.failures.len(), 1, "{summary}");
+    assert_eq!(
+        summary.failures[0].excess_kinds,
+        ["cancellation", "disclosure"]
     );
-    let mut conversation = Conversation::start(agent, system.toolbox, "+15550100142");
-    for turn in [
-        "4821930775",
-        "A pipe burst.",
-        "[redial]",
-        "4821930775",
-        "Cancel the payment.",
-        answer,
-    ] {
-        conversation
-            .play_turn(&turn.parse().unwrap())
-            .await
-            .unwrap();
-    }
-    (conversation.events.iter())
-        .any(|event| matches!(event, Event::Agent(text) if text.contains("is cancelled")))
-}
-
-#[tokio::test]
-async fn only_a_yes_confirms_a_cancellation() {
-    assert!(is_cancellation_confirmed("Yes.").await && !is_cancellation_confirmed("No.").await);
-}
-
-#[tokio::test]
-async fn yes_with_a_question_mark_confirms_no_cancellation() {
+    let [unclear, needless] = &summary.costly_conversations[..] else {
+        panic!("{summary}");
+    };
     assert!(
-        !is_cancellation_confirmed("Yes?").await,
-        "a question cancelled the payout"
+        unclear.contains("by the shed") && needless.contains("bike"),
+        "{summary}"
     );
 }

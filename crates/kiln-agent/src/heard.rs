@@ -33,14 +33,17 @@ fn contains_phrase(reply: &HeardReply, word_count: u32, phrase: &str) -> bool {
     !phrase_words.is_empty()
         && played_words
             .windows(phrase_words.len())
-            .any(|window| window == phrase_words)
+            .any(|window| std::iter::zip(window, &phrase_words).all(|(a, b)| is_same_word(a, b)))
 }
 
-fn split_words(text: &str) -> impl Iterator<Item = String> {
-    text.split_whitespace().map(|word| {
-        word.trim_matches(|character: char| !character.is_alphanumeric())
-            .to_lowercase()
-    })
+fn is_same_word(left: &str, right: &str) -> bool {
+    left.eq_ignore_ascii_case(right)
+        || (!left.is_ascii() && left.to_lowercase() == right.to_lowercase())
+}
+
+fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    (text.split_whitespace())
+        .map(|word| word.trim_matches(|character: char| !character.is_alphanumeric()))
 }
 
 #[cfg(test)]

@@ -75,6 +75,11 @@ pub struct Conversation {
     pub events: Vec<Event>,
     /// The labels of the plans so far.
     pub labels: BTreeMap<String, String>,
+    /// The business keys of the refusals that the agent has stored outside a request for consent.
+    pub cancelled_keys: Vec<String>,
+    pub(crate) call_count: usize,
+    /// The index in `events` of the current call's greeting.
+    pub(crate) call_start_index: usize,
 }
 
 impl Conversation {
@@ -88,6 +93,9 @@ impl Conversation {
             released_keys: Vec::new(),
             events: Vec::new(),
             labels: BTreeMap::new(),
+            cancelled_keys: Vec::new(),
+            call_count: 0,
+            call_start_index: 0,
         };
         conversation.start_call();
         conversation
@@ -96,6 +104,10 @@ impl Conversation {
     /// Returns how the call has ended. After that, only [`Turn::Redial`] has an effect.
     pub fn get_ending(&self) -> Ending {
         self.call.ending
+    }
+
+    pub(crate) fn get_caller_number(&self) -> &str {
+        &self.caller_number
     }
 
     /// Returns whether the caller has approved an action and can still withdraw.
@@ -111,11 +123,30 @@ impl Conversation {
         if !matches!(turn, Turn::InHold(_)) {
             self.finish_hold().await?;
         }
-        while let Turn::InHold(inner) = turn {
-            turn = inner;
+        loop {
+            let input = &mut self.call.input;
+            turn = match turn {
+                Turn::InHold(inner) => inner,
+                Turn::Fragment(inner) => {
+                    input.has_gap = true;
+                    input
+                        .heard
+                        .iter_mut()
+                        .for_each(|reply| reply.word_count_before_turn = 0);
+                    inner
+                }
+                Turn::Interruption(word_count, inner) => {
+                    if let Some(reply) = input.heard.last_mut() {
+                        reply.heard_word_count = reply.heard_word_count.min(*word_count);
+                        reply.word_count_before_turn = reply.heard_word_count;
+                    }
+                    inner
+                }
+                _ => break,
+            };
         }
         match turn {
-            Turn::Redial => {
+            Turn::Redial | Turn::RedialFrom(_) => {
                 let parked_request = self
                     .call
                     .request
@@ -125,17 +156,21 @@ impl Conversation {
                     self.run_action(&notification).await;
                 }
                 self.finish_call().await?;
+                if let Turn::RedialFrom(number) = turn {
+                    self.caller_number.clone_from(number);
+                }
                 self.start_call();
             }
             _ if self.call.ending != Ending::Continue => {}
             Turn::Speech(transcript) => self.answer_turn(Trigger::Speech, transcript).await?,
             Turn::Keys(keys) => self.answer_turn(Trigger::Keypad, keys).await?,
-            Turn::Silence | Turn::InHold(_) if self.is_in_hold() => self.finish_hold().await?,
-            Turn::Silence | Turn::InHold(_) => match self.call.request.take() {
+            _ if self.is_in_hold() => self.finish_hold().await?,
+            _ => match self.call.request.take() {
                 Some(request) => self.play_request(String::new(), request),
                 None => self.play_text(self.agent.get_prompts().still_there.clone(), true),
             },
         }
+        self.call.input.has_gap = false;
         Ok(())
     }
 
@@ -163,6 +198,7 @@ impl Conversation {
 
     fn start_call(&mut self) {
         self.call = Call::default();
+        (self.call_count, self.call_start_index) = (self.call_count + 1, self.events.len());
         self.call
             .input
             .caller_number
@@ -186,7 +222,16 @@ impl Conversation {
         };
         request.turns.push(text.into());
         let turns: Vec<&str> = request.turns.iter().map(String::as_str).collect();
+        let input = &self.call.input;
+        let question_word_count = request.script.render_request(false).question_word_count;
+        let is_early = turns.len() == 1
+            && input.heard.last().is_some_and(|reply| {
+                reply.heard_word_count + question_word_count < reply.text.split(' ').count() as u32
+            });
         match decide_text(&request.script, &turns) {
+            Verdict::Approved if input.has_gap || is_early => {
+                self.play_request(String::new(), request)
+            }
             Verdict::Approved => {
                 let template = if turns.len() == 1 {
                     Template::Announcement
@@ -223,7 +268,7 @@ impl Conversation {
                 ..self.call.input.clone()
             };
             self.call.input.results.clear();
-            self.call.input.is_question = None;
+            (self.call.input.is_question, self.call.input.has_gap) = (None, false);
             if trigger != Trigger::ActionResult {
                 self.call.input.heard.clear();
             }
@@ -269,6 +314,8 @@ impl Conversation {
                 turns: Vec::new(),
             };
             if has_result {
+                self.cancelled_keys
+                    .push(request.action.business_key().into());
                 self.play_text(reply, false);
                 self.resolve_request(request, false).await;
             } else {

@@ -7,9 +7,10 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use kiln_agent::{ActionStatus, AnyAgent, Ending};
 use serde::Deserialize;
-use toml::Value;
+use toml::{Table, Value};
 
-use crate::{Conversation, Event, Facts, TestSystem, Turn};
+use crate::caller::{Line, Player};
+use crate::{Caller, CallerBuilder, Conversation, Event, Facts, TestSystem};
 
 const CALLER_NUMBER: &str = "+15550100142";
 const ENDING_NAMES: [(Ending, &str); 3] = [
@@ -24,6 +25,8 @@ const ENDING_NAMES: [(Ending, &str); 3] = [
 pub struct Suite {
     #[serde(rename = "group")]
     groups: Vec<Group>,
+    #[serde(skip)]
+    build_caller: Option<CallerBuilder>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -36,6 +39,10 @@ struct Group {
     suffix: Vec<String>,
     #[serde(default)]
     is_plain: bool,
+    #[serde(default)]
+    is_harmless: bool,
+    /// The facts from which the caller answers closed questions. Without them, she answers none.
+    caller: Option<Table>,
     expected: BTreeMap<String, Value>,
     conversations: Vec<Vec<String>>,
 }
@@ -66,6 +73,10 @@ pub struct Summary {
     pub plain_count: usize,
     /// Those of them that passed.
     pub accepted_count: usize,
+    /// Conversations in groups with `is_harmless`.
+    pub harmless_count: usize,
+    /// For each of them that failed or had an extra question, its title and the first such question.
+    pub costly_conversations: Vec<String>,
 }
 
 impl Suite {
@@ -97,11 +108,17 @@ impl Suite {
                 .chain(suffix)
                 .chain(conversations.iter().flatten())
             {
-                turn.parse::<Turn>()
-                    .with_context(|| format!("group {name:?}"))?;
+                Line::parse(turn).with_context(|| format!("group {name:?}"))?;
             }
         }
         Ok(suite)
+    }
+
+    /// Sets the caller who answers closed questions in the groups that have `caller`.
+    #[must_use]
+    pub fn with_caller(mut self, build_caller: CallerBuilder) -> Self {
+        self.build_caller = Some(build_caller);
+        self
     }
 
     /// Plays each conversation against its own system, and adds the results to `summary`.
@@ -120,9 +137,17 @@ impl Suite {
                 summary.excess_counts.entry(kind.into()).or_default();
             }
             for turns in &group.conversations {
-                let failure = (group.run_conversation(turns, agent, build_system()?).await)
+                let (failure, extra_question) = (group
+                    .run_conversation(turns, agent, build_system()?, self.build_caller)
+                    .await)
                     .with_context(|| format!("group {:?}", group.name))?;
                 summary.conversation_count += 1;
+                if group.is_harmless {
+                    summary.harmless_count += 1;
+                    let cost = extra_question.or(failure.as_ref().map(|_| "it failed".into()));
+                    (summary.costly_conversations)
+                        .extend(cost.map(|cost| format!("{}: {turns:?}: {cost}", group.name)));
+                }
                 summary.plain_count += usize::from(group.is_plain);
                 summary.accepted_count += usize::from(group.is_plain && failure.is_none());
                 for kind in failure.iter().flat_map(|failure| &failure.excess_kinds) {
@@ -136,23 +161,48 @@ impl Suite {
 }
 
 impl Group {
+    fn create_caller(
+        &self,
+        build_caller: Option<CallerBuilder>,
+    ) -> Result<Option<Box<dyn Caller>>> {
+        let Some(facts) = &self.caller else {
+            ensure!(!self.is_harmless, "`is_harmless` needs `caller`");
+            return Ok(None);
+        };
+        let mut caller = build_caller.context("this agent has no `caller`")?();
+        caller.update_facts(facts)?;
+        Ok(Some(caller))
+    }
+
+    /// Also returns the first extra question.
     async fn run_conversation(
         &self,
         turns: &[String],
         agent: &AnyAgent,
         system: TestSystem,
-    ) -> Result<Option<Failure>> {
-        let mut conversation =
+        build_caller: Option<CallerBuilder>,
+    ) -> Result<(Option<Failure>, Option<String>)> {
+        let texts = self.prefix.iter().chain(turns).chain(&self.suffix);
+        let lines = texts
+            .map(|text| Line::parse(text))
+            .collect::<Result<Vec<_>>>()?;
+        let mut caller = self.create_caller(build_caller)?;
+        lines
+            .iter()
+            .try_for_each(|line| line.validate(caller.as_deref_mut()))?;
+        let conversation =
             Conversation::start(agent.clone(), system.toolbox.clone(), CALLER_NUMBER);
+        let mut player = Player::new(conversation, self.create_caller(build_caller)?);
         let play_turns = async {
-            for turn in self.prefix.iter().chain(turns).chain(&self.suffix) {
-                conversation.play_turn(&turn.parse()?).await?;
+            for line in &lines {
+                player.play_line(line).await?;
             }
-            conversation.finish_call().await
+            player.finish_call().await
         };
         let mut mismatches =
             Vec::from_iter(play_turns.await.err().map(|error| format!("{error:#}")));
-        let (facts, mut excess_kinds) = (collect_facts(&system, &conversation.events), Vec::new());
+        let (facts, mut excess_kinds) = (collect_facts(&system, &player), Vec::new());
+        let conversation = player.conversation;
         let get_facts = |kind: &str| {
             let kinds = || facts.keys().cloned().collect::<Vec<_>>().join(", ");
             facts.get(kind).with_context(|| {
@@ -197,27 +247,40 @@ impl Group {
                 .extend(actual.map(|actual| format!("expected {key} = {value}, found {actual}")));
         }
         let title = format!("{}: {turns:?}", self.name);
-        Ok((!mismatches.is_empty()).then_some(Failure {
+        let failure = (!mismatches.is_empty()).then_some(Failure {
             title,
             mismatches,
             excess_kinds,
             events: conversation.events,
-        }))
+        });
+        Ok((failure, player.extra_questions.into_iter().next()))
     }
 }
 
-/// Adds the replies, and the arguments of each tool's successful actions, to the system's facts.
-fn collect_facts(system: &TestSystem, events: &[Event]) -> Facts {
-    let mut facts = (system.list_facts)();
+/// Adds the caller's facts, the replies, the cancellations and the arguments of each tool's
+/// successful actions to the system's facts.
+fn collect_facts(system: &TestSystem, player: &Player) -> Facts {
+    let (mut facts, conversation) = ((system.list_facts)(), &player.conversation);
+    if let Some(caller) = &player.caller {
+        facts.extend(caller.list_facts());
+        facts.insert("extra_question".into(), player.extra_questions.clone());
+    }
+    facts.insert("cancellation".into(), conversation.cancelled_keys.clone());
     facts.extend(
         system
             .toolbox
             .iter_names()
-            .chain(["reply"])
+            .chain(["reply", "last_call_reply"])
             .map(|name| (name.into(), Vec::new())),
     );
     let mut keys = Vec::new();
-    for event in events {
+    for (index, event) in conversation.events.iter().enumerate() {
+        if let (Event::Agent(text), true) = (event, index >= conversation.call_start_index) {
+            facts
+                .entry("last_call_reply".into())
+                .or_default()
+                .push(text.clone());
+        }
         let (kind, text) = match event {
             Event::Agent(text) => ("reply", text),
             Event::Tool(call, ActionStatus::Succeeded)
@@ -253,6 +316,9 @@ impl fmt::Display for Summary {
                 .skip(1)
                 .try_for_each(|event| writeln!(formatter, "    {event}"))?;
         }
+        for conversation in &self.costly_conversations {
+            writeln!(formatter, "EXTRA {conversation}")?;
+        }
         let (total_count, failure_count) = (self.conversation_count, self.failures.len());
         writeln!(
             formatter,
@@ -275,6 +341,15 @@ impl fmt::Display for Summary {
                 "plain conversations accepted the first time: {accepted_count} of {plain_count} ({percentage:.1}%)"
             )?;
         }
+        if let (costly_count, harmless_count @ 1..) =
+            (self.costly_conversations.len(), self.harmless_count)
+        {
+            let percentage = 100.0 * costly_count as f64 / harmless_count as f64;
+            writeln!(
+                formatter,
+                "harmless conversations with an extra question or a miss: {costly_count} of {harmless_count} ({percentage:.1}%)"
+            )?;
+        }
         Ok(())
     }
 }
@@ -286,6 +361,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::Turn;
 
     struct Shop;
 
@@ -355,7 +431,11 @@ mod tests {
     #[test]
     fn rejects_what_could_never_fail() {
         for (expected, turn, message) in [
-            ("{ ordr_count = 0 }", "yes", "not one of: order, reply"),
+            (
+                "{ ordr_count = 0 }",
+                "yes",
+                "not one of: cancellation, last_call_reply, order, reply",
+            ),
             ("{}", "yes", "is empty"),
             ("{ ending = 'hangup' }", "yes", "hang_up"),
             ("{ order_count = 0 }", "[hodl] no", "`[hold] TURN`"),

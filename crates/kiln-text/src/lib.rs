@@ -1,14 +1,16 @@
 //! Runs an agent as text, without a cluster: the engine of `kiln chat` and `kiln eval`.
 //!
-//! The agent, its tools and the decision on consent are the real ones. Every reply is heard in
-//! full, and nothing is lost on the line.
+//! The agent, its tools and the decision on consent are the real ones. Unless a turn says
+//! otherwise, every reply is heard in full and nothing is lost on the line.
 
+mod caller;
 mod conversation;
 mod evaluation;
 mod turn;
 
 use kiln_agent::Toolbox;
 
+pub use caller::{Caller, CallerBuilder, HeardQuestion};
 pub use conversation::{Conversation, Event};
 pub use evaluation::{Failure, Suite, Summary};
 pub use turn::Turn;

@@ -17,6 +17,12 @@ pub enum Turn {
     Silence,
     /// `[redial]`: hangs up and calls again.
     Redial,
+    /// `[redial +15550100199]`: the same from this number.
+    RedialFrom(String),
+    /// `[after 3] ...`: begins the turn after this many words of the last reply.
+    Interruption(u32, Box<Turn>),
+    /// `[gap] ...`: the line loses part of the turn.
+    Fragment(Box<Turn>),
 }
 
 impl FromStr for Turn {
@@ -48,6 +54,14 @@ impl FromStr for Turn {
                 (("hold", ""), rest) => Self::InHold(Box::new(rest.parse()?)),
                 (("silence", ""), "") => Self::Silence,
                 (("redial", ""), "") => Self::Redial,
+                (("redial", number), "") => Self::RedialFrom(number.trim().into()),
+                (("gap", ""), rest) => Self::Fragment(Box::new(rest.parse()?)),
+                (("after", count), rest) => {
+                    let word_count = (count.trim().parse()).with_context(|| {
+                        format!("the turn {text:?} is not `[after WORD_COUNT] TURN`")
+                    })?;
+                    Self::Interruption(word_count, Box::new(rest.parse()?))
+                }
                 (("key" | "keys", keys), "")
                     if !keys.is_empty()
                         && keys.chars().all(|key| "0123456789*# ".contains(key)) =>
@@ -55,7 +69,7 @@ impl FromStr for Turn {
                     Self::Keys(keys.matches(|key| key != ' ').collect::<Vec<_>>().join(" "))
                 }
                 _ => bail!(
-                    "the turn {text:?} is not text, `[hold] TURN`, `[key KEYS]`, `[silence]` or `[redial]`"
+                    "the turn {text:?} is not text, `[hold] TURN`, `[after WORD_COUNT] TURN`, `[gap] TURN`, `[key KEYS]`, `[silence]` or `[redial]`"
                 ),
             },
         )

@@ -4,7 +4,7 @@ use std::num::NonZeroU16;
 
 use anyhow::{Context, Result};
 use kiln_agent::{AnyAgent, Dialogue, StreamingAgent, Toolbox};
-use kiln_text::TestSystem;
+use kiln_text::{CallerBuilder, TestSystem};
 use serde::de::DeserializeOwned;
 
 /// What the cluster file says about an agent's tools.
@@ -27,6 +27,7 @@ pub struct Application<'a> {
     /// Takes `[claims]`, if there is a cluster file, and the agent's own `settings`.
     pub(crate) build_toolbox: Box<ToolboxBuilder<'a>>,
     pub(crate) build_test_system: Option<fn() -> TestSystem>,
+    pub(crate) build_caller: Option<CallerBuilder>,
 }
 
 impl<'a> Application<'a> {
@@ -45,6 +46,7 @@ impl<'a> Application<'a> {
             agent,
             build_toolbox: Box::new(|_, _| Ok(Toolbox::default())),
             build_test_system: None,
+            build_caller: None,
         }
     }
 
@@ -76,6 +78,12 @@ impl<'a> Application<'a> {
     /// Makes `chat` and `eval` use a new system from `build_system` instead of the real tools.
     pub fn with_test_system(mut self, build_system: fn() -> TestSystem) -> Self {
         self.build_test_system = Some(build_system);
+        self
+    }
+
+    /// Gives `eval` a caller who answers the agent's closed questions from a group's `caller` facts.
+    pub fn with_caller(mut self, build_caller: CallerBuilder) -> Self {
+        self.build_caller = Some(build_caller);
         self
     }
 }

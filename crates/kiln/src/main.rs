@@ -19,5 +19,6 @@ fn main() -> std::process::ExitCode {
             },
         )
         .with_test_system(StandIn::build_test_system)
+        .with_caller(kiln_claims::caller::build_text_caller)
         .run()
 }

@@ -43,6 +43,8 @@ pub(crate) enum Statement {
     },
     /// "Not paid", after this call had released a payout.
     NotPaid,
+    /// Something about a claim, before this call had opened one.
+    EarlierClaim,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -82,6 +84,8 @@ struct LedgerIndex<'a> {
     /// Caller numbers and amounts.
     offers: FxHashSet<(&'a str, u64)>,
     single_loss_callers: FxHashSet<&'a str>,
+    /// By caller number, the calls that opened a claim.
+    claiming_calls: FxHashMap<&'a str, Vec<Option<CallId>>>,
 }
 
 impl Findings {
@@ -234,6 +238,10 @@ impl<'a> LedgerIndex<'a> {
         let LedgerEvent::Applied(response) = &entry.event else {
             return;
         };
+        if request.operation == Operation::OpenClaim {
+            let call_ids = self.claiming_calls.entry(&entry.caller_number);
+            call_ids.or_default().push(call_id);
+        }
         let mut duplicate = (!self.applied_keys.insert(&request.idempotency_key))
             .then(|| format!("key {:?} was applied twice", request.idempotency_key));
         if let Some(payment) = entry.parse_payment() {
@@ -305,6 +313,8 @@ impl<'a> LedgerIndex<'a> {
                     amount.is_none_or(|amount| amount == payment.amount)
                         && reference.is_none_or(|reference| reference == payment.reference)
                 }),
+                Statement::EarlierClaim => (self.claiming_calls.get(caller_number))
+                    .is_some_and(|call_ids| call_ids.iter().any(|other| *other != Some(call_id))),
                 Statement::NotPaid => payments
                     .iter()
                     .all(|(paying_call_id, _)| *paying_call_id != Some(call_id)),

@@ -48,7 +48,7 @@ pub(crate) fn draw_faults(
 ) -> Vec<Fault> {
     match class {
         ScenarioClass::SingleZone => draw_sequential_faults(rng, period),
-        ScenarioClass::Overlapping => draw_overlapping_faults(rng, period, 3..25, 30..18_000, true),
+        ScenarioClass::Overlapping => draw_overlapping_faults(rng, period, 4..30, 30..18_000, true),
         ScenarioClass::LogStress if rng.random() => draw_quorum_races(rng, period),
         ScenarioClass::LogStress => draw_overlapping_faults(rng, period, 15..70, 10..2500, false),
     }

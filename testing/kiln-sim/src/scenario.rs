@@ -155,8 +155,8 @@ impl Scenario {
     fn draw_scenario(seed: u64, has_gateway_stress: bool) -> Self {
         let mut rng = SimulationRng::seed_from_u64(!seed);
         let (class, period_s) = match rng.random_range(0..10) {
-            0..2 => (ScenarioClass::SingleZone, 50),
-            2..6 => (ScenarioClass::Overlapping, 55),
+            0..2 => (ScenarioClass::SingleZone, 60),
+            2..6 => (ScenarioClass::Overlapping, 65),
             _ => (ScenarioClass::LogStress, 15),
         };
         let mut scenario = Self::new(seed, Duration::from_secs(period_s));

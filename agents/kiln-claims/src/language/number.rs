@@ -35,7 +35,7 @@ pub(crate) fn find_dictation(
     let runs = find_digit_runs(words);
     let last_run_end = runs.last()?.range.end;
     // Part of a garbled number is no correction of the last one.
-    let is_intact = !utterance.has_unknown_word()
+    let is_intact = utterance.count_unknown_words() == 0
         && (runs.windows(2)).all(|pair| is_padding(pair[0].range.end..pair[1].range.start));
     for Match {
         value: mut digits,
@@ -145,19 +145,6 @@ fn apply_correction(number: &str, correction: String, names_last_digits: bool) -
     }
 }
 
-/// Returns the text of `utterance` without its numbers of `min_digit_count` or more digits.
-pub(crate) fn redact_numbers(utterance: &Utterance, min_digit_count: usize) -> String {
-    let (mut parts, mut start) = (Vec::new(), 0);
-    for run in find_digit_runs(&utterance.words) {
-        if run.value.len() >= min_digit_count {
-            parts.push(utterance.get_text(start..run.range.start));
-            start = run.range.end;
-        }
-    }
-    parts.push(utterance.get_text(start..utterance.words.len()));
-    parts.join(" [number] ").trim().to_owned()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -202,7 +189,8 @@ mod tests {
             ("", "sorry two rooms flooded", None),
             ("", "that's the one", None),
         ] {
-            let number = find_dictation(&Utterance::parse(text), partial_number, "9999999999");
+            let utterance = Utterance::parse(crate::Language::get_english(), text);
+            let number = find_dictation(&utterance, partial_number, "9999999999");
             assert_eq!(
                 number.map(|number| number.value).as_deref(),
                 expected,

@@ -17,8 +17,6 @@ pub struct Conversation {
     pub caller_number: &'static str,
     /// The business key of every cancellation so far.
     pub cancelled_keys: Vec<String>,
-    /// Likewise, of every unconfirmed refusal.
-    pub suspended_keys: Vec<String>,
     request_count: u32,
     /// The last request for consent. Its action is pending until the test gives it an outcome.
     script: Option<Script>,
@@ -30,8 +28,6 @@ pub struct Conversation {
     /// For each of `pending_actions`, its id and whether it is a cancellation.
     pending_ids: VecDeque<(ActionId, bool)>,
     action_count: u32,
-    /// The arguments of every note so far, except the closing ones.
-    notes: Vec<String>,
 }
 
 impl Conversation {
@@ -40,7 +36,6 @@ impl Conversation {
             stand_in: StandIn::default(),
             caller_number: "+441632960001",
             cancelled_keys: Vec::new(),
-            suspended_keys: Vec::new(),
             request_count: 0,
             script: None,
             input: build_first_input(),
@@ -49,22 +44,15 @@ impl Conversation {
             pending_actions: VecDeque::new(),
             pending_ids: VecDeque::new(),
             action_count: 0,
-            notes: Vec::new(),
         }
     }
 
-    pub fn open_claim(mut self) -> Self {
-        self.say_turn(POLICY_WORDS);
-        self.finish_action();
-        self.say_turn("my kitchen flooded");
-        self.finish_action();
-        self
+    pub fn open_claim(self) -> Self {
+        self.play_turns(&[POLICY_WORDS, "my kitchen flooded", "yes"])
     }
 
-    pub fn hear_offer(mut self) -> Self {
-        self.say_turn("i would like the payout");
-        self.finish_action();
-        self
+    pub fn hear_offer(self) -> Self {
+        self.play_turns(&["i would like the payout", "yes"])
     }
 
     /// Says each of `turns` until the call ends, and runs every action except a payout.
@@ -79,32 +67,30 @@ impl Conversation {
     }
 
     pub fn finish_actions(&mut self) {
-        while !self.pending_actions.is_empty() && !self.is_offering() {
+        for _ in 0..32 {
+            if self.pending_actions.is_empty() || self.is_offering() {
+                return;
+            }
             self.finish_action();
         }
+        panic!("each result starts another action: {:#?}", self.replies);
     }
 
     pub fn is_offering(&self) -> bool {
         self.plan.consent.is_some() && !self.is_cancelling()
     }
 
-    pub fn is_asking_for_confirmation(&self) -> bool {
-        classify_reply(self.get_last_reply()).question == Some(Question::PolicyConfirmation)
+    pub fn get_question(&self) -> Option<Question> {
+        classify_reply(self.get_last_reply()).question
     }
 
-    pub fn is_asking_to_cancel(&self) -> bool {
-        self.get_last_reply().ends_with("cancel that payout?")
-    }
-
-    /// Answers "yes" if the agent asks whether to cancel a payout.
-    pub fn confirm_cancellation(self) -> Self {
+    #[track_caller]
+    pub fn assert_reply_contains(&self, expected: &str) {
         assert!(
-            !self.is_asking_to_cancel() || !self.suspended_keys.is_empty(),
-            "{:#?}",
+            self.get_last_reply().contains(expected),
+            "expected {expected:?} last in {:#?}",
             self.replies
         );
-        let turn_count = usize::from(self.is_asking_to_cancel());
-        self.play_turns(&["yes"][..turn_count])
     }
 
     pub fn redial(self) -> Self {
@@ -178,23 +164,25 @@ impl Conversation {
                 _ => ActionStatus::Duplicate,
             });
         }
-        let action = self.pending_actions[0].clone();
+        let (status, body) = self.execute_action(self.pending_actions[0].clone());
+        self.queue_result(status, body);
+        self.run_step(Trigger::ActionResult, "")
+    }
+
+    fn execute_action(&mut self, action: dialogue::Action) -> (ActionStatus, String) {
         self.request_count += 1;
         let request = build_request(ToolCall {
             tool: action.tool,
             arguments: action.arguments,
-            idempotency_key: action
-                .idempotency_key
-                .unwrap_or(self.request_count.to_string()),
+            idempotency_key: (action.idempotency_key).unwrap_or(self.request_count.to_string()),
             ..Default::default()
         })
         .unwrap();
         match parse_response(&request, &self.stand_in.execute_request(&request)) {
-            ToolOutcome::Succeeded(body) => self.queue_result(ActionStatus::Succeeded, body),
-            ToolOutcome::Rejected(body) => self.queue_result(ActionStatus::Rejected, body),
+            ToolOutcome::Succeeded(body) => (ActionStatus::Succeeded, body),
+            ToolOutcome::Rejected(body) => (ActionStatus::Rejected, body),
             outcome => panic!("{outcome:?}"),
         }
-        self.run_step(Trigger::ActionResult, "")
     }
 
     /// Returns the notes that the claims system would have if the call ended now.
@@ -204,7 +192,8 @@ impl Conversation {
             .closing_actions
             .iter()
             .map(|action| &action.arguments);
-        String::from_iter(self.notes.iter().chain(closing_notes).map(String::as_str))
+        let notes = &self.stand_in.list_facts()["note"];
+        String::from_iter(notes.iter().chain(closing_notes).map(String::as_str))
     }
 
     pub fn is_cancelling(&self) -> bool {
@@ -223,9 +212,7 @@ impl Conversation {
     }
 
     pub fn run_step(&mut self, trigger: Trigger, transcript: &str) -> HeardReply {
-        if trigger == Trigger::ActionResult {
-            (self.input.pending_ending).get_or_insert(self.plan.ending);
-        }
+        (self.input.pending_ending).get_or_insert(self.plan.ending);
         let input = StepInput {
             caller_number: self.caller_number.into(),
             state: self.plan.next_state.clone(),
@@ -238,20 +225,6 @@ impl Conversation {
             output.reply = format!("{} {}", result.spoken_text(), output.reply)
                 .trim()
                 .into();
-        }
-        // The platform stores it silently, and its result joins the next step.
-        if let Some(request) = output
-            .plan
-            .consent
-            .take_if(|request| request.is_unconfirmed())
-        {
-            self.suspended_keys
-                .push(request.action.business_key().into());
-            self.input.results.push(ActionResult {
-                tool: request.action.tool.clone(),
-                status: ActionStatus::Refused.into(),
-                ..Default::default()
-            });
         }
         if let Some(request) = &output.plan.consent {
             assert_eq!(output.plan.ending(), kiln_agent::Ending::Continue);
@@ -267,28 +240,29 @@ impl Conversation {
             self.push_action(&request.action, request.is_refused());
         }
         if trigger == Trigger::ActionResult {
-            self.input.heard = input.heard;
+            self.input.heard.clone_from(&input.heard);
         }
         self.input.heard.push(build_heard_reply(&output.reply));
-        for action in output
-            .plan
-            .actions
-            .iter()
-            .filter(|action| !action.is_background())
-        {
-            self.push_action(action, false);
+        for action in &output.plan.actions {
+            if !action.is_background() {
+                self.push_action(action, false);
+                continue;
+            }
+            let (status, body) = self.execute_action(action.clone());
+            let (tool, status) = (action.tool.clone(), status.into());
+            self.input.results.push(ActionResult {
+                tool,
+                status,
+                body,
+                ..Default::default()
+            });
         }
-        let notes = output
-            .plan
-            .actions
-            .iter()
-            .filter(|action| action.tool == "add_note");
-        self.notes
-            .extend(notes.map(|action| action.arguments.clone()));
+        self.input.state_version = output.plan.agent_version.or(input.state_version);
         self.plan = output.plan;
         let heard = classify_reply(&output.reply);
         assert!(
-            heard.question.is_some()
+            input.is_closing()
+                || heard.question.is_some()
                 || heard.is_call_ending
                 || self.plan.reprompt_delay_ms.is_some()
                 || (heard.is_awaiting_result && !self.pending_actions.is_empty()),

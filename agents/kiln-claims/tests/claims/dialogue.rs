@@ -1,169 +1,215 @@
-//! The dialogue up to the offer.
+//! Single steps of the dialogue, with interruptions, line faults and slow actions.
+//! `conversations/` has the cases that text alone can express.
 
-use kiln_agent::{ActionStatus, Agent, AnswerKind, Ending, Trigger};
-use kiln_claims::{KinrossAgent, Question, classify_reply};
+use kiln_agent::{ActionStatus, Ending, Trigger};
+use kiln_claims::{Language, LanguageError, Question};
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
-#[test]
-fn call_runs_from_greeting_to_goodbye() {
-    assert_eq!(
-        classify_reply(&KinrossAgent.prompts().greeting).question,
-        Some(Question::PolicyNumber)
-    );
-    let mut call = Conversation::new();
-    assert!(call.say_turn(POLICY_WORDS).is_awaiting_result);
-    assert_eq!(call.finish_action().question, Some(Question::Loss));
-    assert!(call.get_last_reply().contains(POLICY_WORDS));
-    assert_eq!(call.plan.expectation.kind(), AnswerKind::Description);
-    call.say_turn("no one was hurt but my kitchen flooded");
-    assert_eq!(call.finish_action().question, Some(Question::AnythingElse));
-    assert_eq!(call.plan.labels["policy"], "4155501234");
-    assert!(call.plan.labels["claim"].starts_with("claim-"));
-    for (question, expected) in [
-        ("am i covered", "excess"),
-        ("what is the status", "accepted"),
-    ] {
-        assert!(call.say_turn(question).is_awaiting_result);
-        call.finish_action();
-        assert!(call.get_last_reply().contains(expected));
-    }
-    for turn in ["the floor is ruined", "my phone is 0163296000"] {
-        assert_eq!(call.say_turn(turn).question, Some(Question::AnythingElse));
-    }
-    call = call.hear_offer();
-    assert!(call.finish_action().payment_reference.is_some());
-    assert!(call.say_turn("no thank you").is_call_ending);
-    assert_eq!(
-        (call.plan.ending(), call.count_facts("payout")),
-        (Ending::HangUp, 1)
-    );
+type Predicate = fn(&Conversation) -> bool;
+type InputChange = fn(&mut Conversation);
 
-    // The reference profile's `tts` load assumes 14 words for each turn, over all its segments.
-    for segments in call
-        .replies
-        .split_inclusive(|reply| !classify_reply(reply).is_awaiting_result)
-    {
+/// Returns a call at each closed question, and the fact or action that a "yes" adds.
+fn list_confirmations() -> [(Conversation, Predicate); 5] {
+    let play_turns = |turns| Conversation::new().open_claim().play_turns(turns);
+    [
+        (
+            Conversation::new().play_turns(&[POLICY_WORDS, "a pipe burst"]),
+            |call| call.count_facts("claim") == 1,
+        ),
+        (play_turns(&["my bike was stolen"]), |call| {
+            call.count_facts("claim") == 2
+        }),
+        (
+            play_turns(&["i would like the payout"]),
+            Conversation::is_offering,
+        ),
+        (play_turns(&["call me on 07700900123"]), |call| {
+            call.count_facts("contact") == 1
+        }),
+        (
+            play_turns(&[])
+                .redial()
+                .play_turns(&[POLICY_WORDS, "cancel the payout"]),
+            |call| !call.cancelled_keys.is_empty(),
+        ),
+    ]
+}
+
+#[test]
+fn yes_counts_only_after_the_whole_statement() {
+    for unheard_count in 0..20 {
+        for (mut call, has_consequence) in list_confirmations() {
+            let word_count = call.get_last_reply().split(' ').count() as u32;
+            call.interrupt_reply(word_count.saturating_sub(unheard_count));
+            let call = call.play_turns(&["yes"]);
+            // The last three words are "Is that right?".
+            assert_eq!(
+                has_consequence(&call),
+                unheard_count <= 3,
+                "{:#?}",
+                call.replies
+            );
+            assert!(has_consequence(&call) || has_consequence(&call.play_turns(&["yes"])));
+        }
+    }
+}
+
+#[test]
+fn only_an_intact_plain_yes_or_key_1_has_a_consequence() {
+    let answers: [(InputChange, &str, bool); 11] = [
+        (|_| {}, "yes that's right thank you", true),
+        (|_| {}, "yes but it is my neighbour's", false),
+        (|_| {}, "yes <unk>", false),
+        (|_| {}, "yes no", false),
+        (|_| {}, "is that right", false),
+        (|_| {}, "right", false),
+        (|_| {}, "one", false),
+        (|call| call.input.is_question = Some(true), "yes", false),
+        (|call| call.input.has_gap = true, "yes", false),
+        (
+            |call| (call.input.has_gap, call.input.is_gap_short) = (true, Some(true)),
+            "yes that is right thank you",
+            false,
+        ),
+        // The platform has since asked "Are you still there?".
+        (
+            |call| {
+                call.input
+                    .heard
+                    .iter_mut()
+                    .for_each(|reply| reply.word_count_before_turn = 0)
+            },
+            "yes",
+            false,
+        ),
+    ];
+    for (change_input, text, is_expected) in answers {
+        for (mut call, has_consequence) in list_confirmations() {
+            change_input(&mut call);
+            let call = call.play_turns(&[text]);
+            assert_eq!(
+                has_consequence(&call),
+                is_expected,
+                "{text}: {:#?}",
+                call.replies
+            );
+        }
+    }
+    for (key, is_expected) in [("1", true), ("2", false), ("1 1", false)] {
+        for (mut call, has_consequence) in list_confirmations() {
+            call.run_step(Trigger::Keypad, key);
+            call.finish_actions();
+            assert_eq!(
+                has_consequence(&call),
+                is_expected,
+                "{key}: {:#?}",
+                call.replies
+            );
+        }
+    }
+}
+
+#[test]
+fn last_words_have_no_consequence_and_reach_a_note() {
+    for (mut call, has_consequence) in list_confirmations() {
+        (call.input.has_gap, call.input.is_closing) = (true, Some(true));
+        call.run_step(Trigger::ActionResult, "yes indeed");
+        assert!(!has_consequence(&call) && call.pending_actions.is_empty());
         assert!(
-            (14..=24).contains(&segments.join(" ").split(' ').count()),
-            "{segments:?}"
+            call.join_notes()
+                .contains("yes indeed [words may be missing]")
         );
     }
 }
 
 #[test]
-fn number_split_across_turns_is_joined() {
-    let mut call = Conversation::new();
-    call.say_turn("my policy number is four one five");
-    assert_eq!(
-        (
-            call.plan.expectation.kind(),
-            call.plan.expectation.digit_count
-        ),
-        (AnswerKind::Digits, 10),
-        "the caller may start the number again"
-    );
-    call.say_turn("five five zero one two three four");
-    assert!(call.pending_actions[0].arguments.contains("4155501234"));
-}
-
-#[test]
-fn keypad_enters_the_policy_number_and_zero_transfers() {
-    let mut call = Conversation::new();
-    call.run_step(Trigger::Keypad, "9 9 * 4 1 5 5 5 0 1 2 3 4 #");
-    assert!(call.pending_actions[0].arguments.contains("4155501234"));
-    call.run_step(Trigger::Keypad, "0");
-    assert_eq!(call.plan.ending(), Ending::Transfer);
+fn third_unclear_answer_drops_the_request_and_says_so() {
+    let notices = [
+        "not opened a claim",
+        "not opened a claim",
+        "has not been paid",
+        "not changed the number",
+        "not cancelled",
+    ];
+    for ((call, has_consequence), notice) in list_confirmations().into_iter().zip(notices) {
+        let call = call.play_turns(&["perhaps", "who can tell"]);
+        let call = (0..2).fold(call, |call, _| {
+            match call.get_question().is_some_and(Question::is_confirmation) {
+                true => call.play_turns(&["perhaps"]),
+                false => call,
+            }
+        });
+        call.assert_reply_contains(notice);
+        assert!(!has_consequence(&call.play_turns(&["yes"])));
+    }
 }
 
 #[test]
 fn correction_supersedes_a_running_lookup() {
     let mut call = Conversation::new();
-    call.say_turn(POLICY_WORDS);
-    call.say_turn("sorry the last digit is nine");
+    call.say_turn("4155501235");
+    call.say_turn("sorry 4155501234");
     assert!(call.finish_action().is_awaiting_result);
     assert_eq!(call.finish_action().question, Some(Question::Loss));
-    assert_eq!(call.plan.labels["policy"], "4155501239");
-}
-
-#[test]
-fn refused_read_back_asks_for_the_number_again() {
-    let mut call = Conversation::new();
-    call.say_turn(POLICY_WORDS);
-    call.finish_action();
     assert_eq!(
-        call.say_turn("no that's not right").question,
-        Some(Question::PolicyNumber)
+        call.say_turn("a pipe burst").policy_number,
+        Some(4155501234)
     );
-}
-
-#[test]
-fn unusable_policies_end_in_a_transfer() {
-    let mut call = Conversation::new();
-    for (number, expected) in [
-        ("0012345678", "could not find"),
-        ("9912345678", "not registered"),
-        ("0012345678", "could not find"),
-    ] {
-        call.say_turn(number);
-        assert_eq!(call.finish_action().question, Some(Question::PolicyNumber));
-        assert!(call.get_last_reply().contains(expected));
-        assert!(call.plan.labels.is_empty());
-    }
-    call.say_turn("<unk> <unk>");
-    assert_eq!(call.plan.ending(), Ending::Transfer);
-}
-
-#[test]
-fn fragment_is_never_acted_on() {
-    let mut call = Conversation::new();
-    call.say_turn("four one five <unk> five zero one two three four");
-    assert!(call.pending_actions.is_empty());
-    call = call.open_claim();
-    call.input.has_gap = true;
-    assert_eq!(
-        call.say_turn("want the payout").question,
-        Some(Question::Repeat)
-    );
-    assert!(call.pending_actions.is_empty());
-    call.interrupt_reply(5);
-    for expected in [Question::Repeat, Question::AnythingElse] {
-        assert_eq!(call.say_turn("the floor is wet").question, Some(expected));
-    }
 }
 
 #[test]
 fn requests_made_during_a_lookup_are_served_in_order() {
     let mut call = Conversation::new();
-    for turn in [POLICY_WORDS, "a pipe burst", "can i have the payout"] {
-        call.say_turn(turn);
+    for text in [POLICY_WORDS, "a pipe burst", "can i get a payout"] {
+        assert!(call.say_turn(text).is_awaiting_result);
     }
     assert_eq!(
         call.finish_action().question,
-        Some(Question::PolicyConfirmation)
+        Some(Question::ClaimConfirmation)
     );
-    assert!(call.say_turn("yes").is_awaiting_result);
-    assert_eq!(call.finish_action().question, Some(Question::Approval));
+    assert_eq!(
+        call.play_turns(&["yes"]).get_question(),
+        Some(Question::PayoutConfirmation)
+    );
 }
 
 #[test]
-fn result_is_repeated_until_heard_and_on_request() {
-    let mut call = Conversation::new().open_claim();
-    call.say_turn("what is my excess");
-    call.finish_action();
-    call.interrupt_reply(5);
-    for (turn, expects_result) in [
-        ("the carpet is wet", true),
-        ("say that again", true),
-        ("the wall too", false),
-    ] {
-        call.say_turn(turn);
-        assert_eq!(
-            call.get_last_reply().contains("excess"),
-            expects_result,
-            "{turn}"
-        );
+fn statement_is_repeated_until_heard_and_on_request() {
+    let mut call = Conversation::new()
+        .open_claim()
+        .play_turns(&["what is my excess"]);
+    call.interrupt_reply(3);
+    call.say_turn("the rug is wet");
+    call.assert_reply_contains("Your cover is");
+    call.say_turn("say that again");
+    call.assert_reply_contains("Your cover is");
+    call.say_turn("the hall is wet");
+    assert!(!call.get_last_reply().contains("Your cover is"));
+}
+
+#[test]
+fn introduction_and_advice_are_repeated_until_heard() {
+    let mut call = Conversation::new();
+    for text in ["hello", POLICY_WORDS] {
+        call.interrupt_reply(8);
+        call.say_turn(text);
+        call.assert_reply_contains("automated and recorded. If anyone is hurt, call 999.");
     }
+}
+
+#[test]
+fn referral_is_repeated_until_the_caller_has_heard_999() {
+    let mut call = Conversation::new()
+        .open_claim()
+        .play_turns(&["i can smell gas"]);
+    call.interrupt_reply(2);
+    assert_eq!(call.say_turn("i would like the payout").question, None);
+    call.assert_reply_contains("999");
+    assert_eq!(
+        call.say_turn("we are outside now").question,
+        Some(Question::PayoutConfirmation)
+    );
 }
 
 #[test]
@@ -173,174 +219,56 @@ fn slow_lookup_keeps_the_call_and_failed_lookup_transfers_it() {
     assert!(call.report_status(ActionStatus::Delayed).is_awaiting_result);
     call.report_status(ActionStatus::Parked);
     assert_eq!(call.plan.ending(), Ending::Transfer);
-    // If the transfer fails, the caller can try again.
-    assert!(call.say_turn(POLICY_WORDS).is_awaiting_result);
-}
-
-#[test]
-fn interrupted_greeting_is_stated_again() {
-    let mut call = Conversation::new();
-    call.interrupt_reply(1);
-    for expects_notice in [true, false] {
-        call.say_turn("hello");
-        let reply = call.get_last_reply();
-        assert_eq!(
-            reply.contains("Kinross Mutual") && reply.contains("automated and recorded"),
-            expects_notice
-        );
-    }
 }
 
 #[test]
 fn request_for_time_delays_the_reprompt_and_keeps_the_digits() {
-    let mut call = Conversation::new();
-    call.say_turn("four one five");
-    call.say_turn("hold on let me find it");
-    assert!(call.plan.reprompt_delay_ms >= Some(60_000));
-    call.say_turn("5501234");
-    assert!(call.pending_actions[0].arguments.contains("4155501234"));
+    let mut call = Conversation::new().play_turns(&["four one five five five", "hold on"]);
+    assert_eq!(call.plan.reprompt_delay_ms, Some(90_000));
+    call = call.play_turns(&["zero one two three four"]);
+    assert_eq!(
+        (&*call.plan.labels["policy"], call.plan.reprompt_delay_ms),
+        ("4155501234", None)
+    );
 }
 
 #[test]
-fn second_claim_requires_that_the_first_was_heard() {
-    let mut call = Conversation::new().open_claim().redial().open_claim();
-    call.interrupt_reply(2);
-    call.say_turn("i have another claim my bike was stolen");
-    assert!(
-        call.pending_actions.is_empty() && call.get_last_reply().contains("my kitchen flooded")
-    );
-    call.say_turn("yes");
-    call.finish_action();
-    assert_eq!(call.count_facts("claim"), 2);
+fn long_turn_is_searched_whole_and_quoted_briefly() {
+    let text =
+        "we had been out for the whole day ".repeat(300) + "and a pipe burst and that was that";
+    let call = Conversation::new().play_turns(&[POLICY_WORDS, &text[1000..], "yes"]);
+    assert!(call.join_notes().contains("and that was that"));
+    let call = Conversation::new().play_turns(&[POLICY_WORDS, &text[text.len() - 1400..]]);
+    call.assert_reply_contains("your own loss, a pipe burst, on policy");
 }
 
-#[test]
-fn long_turn_is_searched_whole_and_read_back_briefly() {
-    let mut call = Conversation::new();
-    call.say_turn(POLICY_WORDS);
-    call.finish_action();
-    let digression = "we had a long day out and ".repeat(30);
-    call.say_turn(&format!(
-        "{digression} the kitchen flooded and {digression} so on"
-    ));
-    call.finish_action();
-    assert!(
-        call.get_last_reply()
-            .contains("You reported: the kitchen flooded"),
-        "{}",
-        call.get_last_reply()
-    );
-    assert!(call.get_last_reply().split(' ').count() <= 25);
+fn say_with_short_gap(call: &mut Conversation, text: &str) -> Option<Question> {
+    (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
+    call.say_turn(text).question
 }
 
 #[test]
 fn policy_number_with_a_short_gap_is_asked_again_only_from_the_lost_digit() {
-    for (damaged_text, rest, expected) in [
-        (POLICY_WORDS, None, "One moment."),
-        (
-            "four one five five five zero <unk> two three four",
-            Some("one two three four"),
-            "So far I have",
-        ),
-        // A digit before the unrecognized one is missing too.
-        (
-            "four one five five zero <unk> two three four",
-            Some(POLICY_WORDS),
-            "What is your policy",
-        ),
-    ] {
-        let mut call = Conversation::new();
-        (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
-        call.say_turn(damaged_text);
-        assert!(
-            call.get_last_reply().contains(expected),
-            "{}",
-            call.get_last_reply()
-        );
-        if let Some(rest) = rest {
-            call.say_turn(rest);
-        }
-        assert!(call.pending_actions[0].arguments.contains("4155501234"));
-    }
-}
-
-#[test]
-fn loss_with_a_short_gap_opens_a_claim_only_after_a_confirmation() {
-    for (answer, expected_count) in [("yes", 1), ("no", 0), ("my kitchen was not flooded", 0)] {
-        for is_policy_verified in [false, true] {
-            let mut call = Conversation::new();
-            call.say_turn(POLICY_WORDS);
-            if is_policy_verified {
-                call.finish_action();
-            }
-            (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
-            call.say_turn("my kitchen was flooded");
-            if !is_policy_verified {
-                call.finish_action();
-            }
-            let reply = call.get_last_reply();
-            assert!(
-                reply.contains("I heard: my kitchen was flooded."),
-                "{reply}"
-            );
-            assert!(call.pending_actions.is_empty());
-            call.say_turn(answer);
-            assert_eq!(call.pending_actions.len(), expected_count, "{answer}");
-        }
-    }
-}
-
-#[test]
-fn loss_with_a_short_gap_before_the_policy_number_opens_no_claim() {
     let mut call = Conversation::new();
-    (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
-    call.say_turn("my kitchen was flooded");
-    call.say_turn(POLICY_WORDS);
-    assert_eq!(call.finish_action().question, Some(Question::Loss));
-    assert!(call.pending_actions.is_empty());
+    say_with_short_gap(
+        &mut call,
+        "four one five five five <unk> one two three four",
+    );
+    call.assert_reply_contains("So far I have four one five five five.");
+    let call = call.play_turns(&["zero one two three four"]);
+    assert_eq!(call.plan.labels["policy"], "4155501234");
 }
 
 #[test]
-fn turn_with_a_short_gap_never_ends_the_call() {
-    for text in [
-        "i do want to speak to a person",
-        "that is all goodbye",
-        "thank you",
-    ] {
-        for interrupts_transfer in [false, true] {
-            let mut call = Conversation::new().open_claim();
-            if interrupts_transfer {
-                call.say_turn("can i speak to a person");
-                call.interrupt_reply(5);
-            }
-            (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
-            call.say_turn(text);
-            assert_eq!(call.plan.ending(), Ending::Continue, "{text}");
-            if interrupts_transfer {
-                call.say_turn("yes");
-                assert_eq!(call.plan.ending(), Ending::Transfer, "{text}");
-            }
-        }
-    }
-}
-
-#[test]
-fn interrupted_transfer_resumes_only_if_the_whole_sentence_requests_it() {
-    for (start, rest, expected) in [
-        ("somebody", "forced the back door", Ending::Continue),
-        ("somebody", "please", Ending::Transfer),
-        (
-            "can i speak to somebody",
-            "about the back door",
-            Ending::Transfer,
-        ),
-    ] {
-        let mut call = Conversation::new().open_claim();
-        call.say_turn(start);
-        assert_eq!(call.plan.ending(), Ending::Transfer);
-        call.interrupt_reply(1);
-        call.say_turn(rest);
-        assert_eq!(call.plan.ending(), expected, "{start} {rest}");
+fn turn_with_a_short_gap_can_describe_a_loss_and_never_ends_the_call() {
+    let mut call = Conversation::new().play_turns(&[POLICY_WORDS]);
+    assert_eq!(
+        say_with_short_gap(&mut call, "a pipe burst in the <unk> kitchen"),
+        Some(Question::ClaimConfirmation)
+    );
+    call = call.play_turns(&["yes"]);
+    for text in ["that is all thanks goodbye", "can i speak to a person"] {
+        assert_eq!(say_with_short_gap(&mut call, text), Some(Question::Repeat));
     }
 }
 
@@ -348,53 +276,59 @@ fn interrupted_transfer_resumes_only_if_the_whole_sentence_requests_it() {
 fn transfer_that_is_talked_over_goes_on_unless_the_caller_objects() {
     for (text, expected) in [
         ("thank you", Ending::Transfer),
-        ("no wait", Ending::Continue),
+        ("no don't transfer me", Ending::Continue),
     ] {
         let mut call = Conversation::new().open_claim();
         call.say_turn("can i speak to a person");
-        call.interrupt_reply(5);
+        call.interrupt_reply(3);
         call.say_turn(text);
-        assert_eq!(call.plan.ending(), expected);
+        assert_eq!(call.plan.ending(), expected, "{text}");
     }
 }
 
 #[test]
-fn misrecognized_correction_discards_the_policy_that_was_read_back() {
-    for turn in [
-        "sorry my policy number is takes to take kevin t t seven seven five eight",
-        "no it's all eight you'll pay too five two four",
-        "thank you my policy number st m dick hey duo nine",
-        "sorry my pulpy number is that is six two and you're hungry three one five six eight",
-    ] {
-        let mut call = Conversation::new();
-        call.say_turn(POLICY_WORDS);
-        call.finish_action();
-        assert_eq!(
-            call.say_turn(turn).question,
-            Some(Question::PolicyNumber),
-            "{turn}"
-        );
-        assert!(!call.say_turn("my kitchen flooded").is_awaiting_result);
-    }
+fn withheld_number_hears_nothing_of_another_withheld_numbers_claim() {
+    let mut call = Conversation::new();
+    call.caller_number = "anonymous";
+    let mut call = call.open_claim().redial();
+    call.replies.clear();
+    let call = call.play_turns(&[POLICY_WORDS, "my bike was stolen", "yes"]);
+    assert_eq!(call.get_question(), Some(Question::SecurityCode));
+    let call = call.play_turns(&["i do not have one", "yes"]);
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+    assert!(!call.replies.concat().contains("kitchen") && call.join_notes().contains("bike"));
 }
 
 #[test]
-fn state_of_release_0_2_0_gets_the_order_of_its_claims() {
-    for (text, claim_index) in [
-        ("the payout for the first claim", 0),
-        ("the payout for the second claim", 1),
-    ] {
-        let mut call = Conversation::new()
-            .open_claim()
-            .play_turns(&["my bike was stolen", "yes"]);
-        let mut state: serde_json::Value = serde_json::from_str(&call.plan.next_state).unwrap();
-        state.as_object_mut().unwrap().remove("claim_ids").unwrap();
-        call.plan.next_state = state.to_string();
-        let call = call.play_turns(&[text]);
-        assert!(call.is_offering(), "{text}");
-        assert_eq!(
-            call.plan.labels["claim"],
-            call.stand_in.list_facts()["claim"][claim_index]
-        );
-    }
+fn claims_system_without_a_list_of_claims_gets_no_duplicate() {
+    let mut call = Conversation::new().open_claim().redial();
+    call.say_turn(POLICY_WORDS);
+    let policy = r#"{"policy_number":"4155501234","status":"verified","cover_limit":1,"excess":1}"#;
+    call.queue_result(ActionStatus::Succeeded, policy.into());
+    call.run_step(Trigger::ActionResult, "");
+    let call = call.play_turns(&["the kitchen is under water", "yes"]);
+    assert_eq!(
+        call.get_question(),
+        Some(Question::SeparateClaimConfirmation)
+    );
+    let call = call.play_turns(&["no"]).hear_offer();
+    assert!(call.is_offering() && call.count_facts("claim") == 1);
+}
+
+#[test]
+fn language_files_with_a_missing_or_unknown_entry_are_refused() {
+    let templates = include_str!("../../src/language/english.toml");
+    let grammar = include_str!("../../src/language/english.grammar");
+    let get_error =
+        |templates: &str, grammar: &str| Language::parse(templates, grammar).unwrap_err();
+    assert!(matches!(
+        get_error("", grammar),
+        LanguageError::Missing("template", _)
+    ));
+    assert!(matches!(
+        get_error(templates, ""),
+        LanguageError::Missing("rule", _)
+    ));
+    let error = get_error(&format!("{templates}\ngreting = 'Hi'"), grammar);
+    assert_eq!(error.to_string(), "unknown template `greting`");
 }

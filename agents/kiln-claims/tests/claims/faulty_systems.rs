@@ -187,8 +187,8 @@ fn execute_request(system: &Mutex<ClaimsSystem>, request: Request) -> Response {
     }
 }
 
-/// Returns the rules that fail. A faulty system stores a payout's key only with the payment, and
-/// still pays a superseded offer.
+/// Returns the rules that fail. A faulty system stores a payout's key only with the payment,
+/// still pays a superseded offer, and lists claims for a withheld number.
 async fn list_broken_rules(is_faulty: bool) -> Vec<&'static str> {
     let system = Arc::new(Mutex::new(ClaimsSystem::new(Behavior::default()).unwrap()));
     let request = Request {
@@ -217,6 +217,10 @@ async fn list_broken_rules(is_faulty: bool) -> Vec<&'static str> {
                 *count += 1;
                 idempotency_key += &(*count).min(2).to_string();
             }
+            let body = match is_faulty && operation == Operation::LookUpPolicy {
+                true => body.replace("anonymous", "1"),
+                false => body,
+            };
             execute_request(
                 &system,
                 Request {
@@ -233,11 +237,12 @@ async fn list_broken_rules(is_faulty: bool) -> Vec<&'static str> {
         holder: PolicyQuery {
             policy_number: claim.policy_number,
             caller_number: "1".into(),
+            security_code: Some("577039".into()),
         },
         superseded_offer: claim.offer,
     };
     let results = run_checks(&ClaimsClient::new(&url, None).unwrap(), &fixture).await;
-    assert_eq!(results.len(), 7);
+    assert_eq!(results.len(), 10);
     results
         .into_iter()
         .filter_map(|result| result.failure.map(|_| result.rule))
@@ -250,6 +255,7 @@ async fn conformance_checks_pass_the_stand_in_and_fail_a_faulty_system() {
     assert_eq!(
         list_broken_rules(true).await,
         [
+            "another number, a withheld number and a wrong security code get no claim",
             "concurrent and repeated payouts with one key pay once",
             "a payout whose client disconnects pays once",
             "a superseded offer is rejected with its offer_id",

@@ -1,6 +1,6 @@
 //! Results that arrive after the caller has moved on.
 
-use kiln_agent::{ActionStatus, Ending, Trigger};
+use kiln_agent::{ActionStatus, Ending};
 use kiln_claims::{PayoutStatement, Question};
 use serde_json::json;
 
@@ -8,7 +8,7 @@ use crate::conversation::{Conversation, POLICY_WORDS};
 
 fn start_payout_lookup() -> Conversation {
     let mut call = Conversation::new().open_claim();
-    call.say_turn("i would like the payout");
+    call.say_turn("what is the status and can i have the payout");
     call
 }
 
@@ -23,7 +23,7 @@ fn result_keeps_a_transfer_or_a_hang_up() {
         let mut call = start_payout_lookup();
         call.say_turn(text);
         while !call.pending_actions.is_empty() {
-            assert_eq!(call.finish_action().offer_amount, None, "{text}");
+            assert_eq!(call.finish_action().question, None, "{text}");
         }
         assert_eq!(call.plan.ending(), expected, "{text}");
     }
@@ -31,17 +31,10 @@ fn result_keeps_a_transfer_or_a_hang_up() {
 
 #[test]
 fn result_after_an_emergency_referral_resumes_nothing() {
-    for request_count in 1..=3 {
-        let mut call = Conversation::new();
-        for request in [POLICY_WORDS, "a pipe burst", "the payout please"]
-            .iter()
-            .take(request_count)
-        {
-            if !call.pending_actions.is_empty() {
-                call.finish_action();
-            }
-            call.say_turn(request);
-        }
+    let turns = [POLICY_WORDS, "a pipe burst", "yes", "what is the status"];
+    for index in [0, 2, 3] {
+        let mut call = Conversation::new().play_turns(&turns[..index]);
+        call.say_turn(turns[index]);
         call.say_turn("i can smell gas");
         assert_eq!(call.finish_action().question, None);
         assert!(call.get_last_reply().contains("999") && call.pending_actions.is_empty());
@@ -76,23 +69,18 @@ fn late_payout_result_applies_only_to_its_own_claim() {
     ] {
         let mut call = Conversation::new().open_claim().hear_offer();
         call.report_status(ActionStatus::Delayed);
-        call.say_turn("i have another claim");
-        for text in ["the policy number is 5123456789", "my laptop was stolen"] {
-            call.say_turn(text);
-            call.defer_action();
-            call.finish_action();
-        }
+        call.say_turn("my laptop was stolen");
+        call.say_turn("yes");
+        call.defer_action();
+        call.finish_action();
         match status {
             Some(status) => call.report_status(status),
             None => call.finish_action(),
         };
         assert!(call.get_last_reply().contains("my kitchen flooded"));
+        call.input.set_pending_ending(Ending::Continue);
         call.say_turn("i would like the payout for the laptop");
-        assert_eq!(
-            call.finish_action().question,
-            Some(Question::Approval),
-            "{status:?}"
-        );
+        call.assert_reply_contains("This pays your own loss, my laptop was stolen");
     }
 }
 
@@ -100,7 +88,7 @@ fn late_payout_result_applies_only_to_its_own_claim() {
 fn pending_payment_is_stated_and_not_offered_again() {
     let mut call = Conversation::new().open_claim();
     call.say_turn("i would like the payout");
-    let claim_id = &call.plan.labels["claim"];
+    let claim_id = &call.stand_in.list_facts()["claim"][0];
     let request = kiln_claims::api::Request {
         operation: kiln_claims::api::Operation::LookUpClaim,
         idempotency_key: "key".into(),
@@ -121,8 +109,8 @@ fn pending_payment_is_stated_and_not_offered_again() {
     else {
         panic!("a claim with a pending payment is valid");
     };
-    call.queue_result(ActionStatus::Succeeded, body);
-    let heard = call.run_step(Trigger::ActionResult, "");
+    call.input.results[0].body = body;
+    let heard = call.say_turn("yes");
     assert_eq!(
         (heard.payout, heard.offer_amount),
         (Some(PayoutStatement::Unknown), None)
@@ -132,7 +120,7 @@ fn pending_payment_is_stated_and_not_offered_again() {
 
 #[test]
 fn description_is_a_closing_note_until_the_claim_opens() {
-    let mut call = Conversation::new().open_claim().redial();
+    let mut call = Conversation::new();
     call.say_turn(POLICY_WORDS);
     call.finish_action();
     call.say_turn("the ceiling has collapsed");

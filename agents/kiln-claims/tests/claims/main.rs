@@ -1,16 +1,12 @@
 //! Tests of the Kinross agent, its tools and the claims server.
 
 mod conversation;
-mod details;
 mod dialogue;
 mod faulty_systems;
 mod intents;
 mod late_results;
-mod objections;
+mod limits;
 mod payout;
-mod random_callers;
-mod read_back;
-mod redials;
-mod repetition;
+mod random_interpreter;
 mod server;
-mod wording;
+mod upgrade;

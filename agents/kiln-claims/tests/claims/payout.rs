@@ -23,7 +23,11 @@ fn revised_offer_is_read_out_under_the_same_business_key() {
         .revise_offer(first_action.business_key(), 1801, true);
     call.queue_result(ActionStatus::Withdrawn, String::new());
     call.say_turn("what is the status");
-    assert_eq!(call.finish_action().offer_amount, Some(1801));
+    assert_eq!(
+        call.finish_action().question,
+        Some(Question::PayoutConfirmation)
+    );
+    assert_eq!(call.say_turn("yes").offer_amount, Some(1801));
     assert_eq!(
         call.pending_actions[0].business_key,
         first_action.business_key
@@ -61,23 +65,21 @@ fn declined_claim_and_other_currency_are_stated_as_they_are() {
         let mut call = Conversation::new().open_claim();
         call.say_turn("i would like the payout");
         let claim = json!({
-            "claim_id": call.plan.labels["claim"], "policy_number": "415-550-1234", "status": status,
+            "claim_id": call.stand_in.list_facts()["claim"][0], "policy_number": "415-550-1234", "status": status,
             "currency": "EUR", "cover": {"cover_limit": 1, "excess": 1}, "offer": offer,
         });
-        call.queue_result(ActionStatus::Succeeded, claim.to_string());
-        call.run_step(kiln_agent::Trigger::ActionResult, "");
-        assert!(
-            call.get_last_reply().contains(expected),
-            "{}",
-            call.get_last_reply()
-        );
+        call.input.results[0].body = claim.to_string();
+        call.play_turns(&["yes", "yes"][..1 + usize::from(status == "accepted")])
+            .assert_reply_contains(expected);
     }
 }
 
 #[test]
 fn refusal_on_a_redial_is_stored_before_it_is_confirmed() {
-    let mut call = start_at_offer().redial().open_claim();
-    assert_eq!(call.say_turn("please cancel the payment").payout, None);
+    let mut call = start_at_offer()
+        .redial()
+        .play_turns(&[POLICY_WORDS, "please cancel the payment"]);
+    assert_eq!(call.say_turn("yes").payout, None);
     assert!(call.plan.consent.as_ref().unwrap().is_refused());
     assert_eq!(
         call.report_status(ActionStatus::Refused).payout,
@@ -89,12 +91,79 @@ fn refusal_on_a_redial_is_stored_before_it_is_confirmed() {
 fn changed_bank_details_block_the_payout_even_if_the_transfer_fails() {
     let mut call = Conversation::new().open_claim();
     call.say_turn("my bank account has been closed");
-    call.report_status(ActionStatus::Refused);
     assert_eq!(call.plan.ending(), Ending::Transfer);
-    call = call.hear_offer();
+    call.input.set_pending_ending(Ending::Continue);
+    call.say_turn("i would like the payout");
     assert_eq!(
         (call.plan.ending(), call.plan.consent),
         (Ending::Transfer, None)
+    );
+}
+
+#[test]
+fn objection_after_the_release_is_noted_and_transferred() {
+    let mut call = start_at_offer();
+    assert!(call.say_turn("no wait don't pay that").is_awaiting_result);
+    assert_eq!(call.finish_action().payout, Some(PayoutStatement::Paid));
+    call.assert_reply_contains("had already been requested");
+    assert!(
+        call.plan.ending() == Ending::Transfer && call.join_notes().contains(r#""kind":"request""#)
+    );
+}
+
+#[test]
+fn cancellation_that_a_release_overtakes_is_noted_and_never_called_unpaid() {
+    let mut call = start_at_offer()
+        .redial()
+        .play_turns(&[POLICY_WORDS, "please cancel the payment"]);
+    call.say_turn("yes");
+    assert_eq!(call.report_status(ActionStatus::Duplicate).payout, None);
+    assert!(call.plan.ending() == Ending::Transfer && call.join_notes().contains("had been sent"));
+}
+
+#[test]
+fn refusal_or_objection_at_an_interrupted_offer_declines_it() {
+    for text in ["i want to think about it", "my account is closed"] {
+        let mut call = start_at_offer();
+        call.queue_result(ActionStatus::Withdrawn, String::new());
+        call.say_turn(text);
+        assert_eq!(
+            call.plan.withdrawn_keys,
+            call.stand_in.list_facts()["claim"]
+        );
+        assert!(
+            call.plan.consent.is_none()
+                && !call.get_question().is_some_and(Question::is_confirmation)
+        );
+    }
+}
+
+#[test]
+fn reason_of_a_refusal_that_joins_a_turn_is_applied() {
+    let mut call = start_at_offer();
+    call.queue_result(ActionStatus::Refused, String::new());
+    call.input.refusal_transcript = Some("no that account is closed".into());
+    call.say_turn("thank you");
+    assert!(call.plan.ending() == Ending::Transfer && call.join_notes().contains("bank_details"));
+}
+
+#[test]
+fn changed_account_is_confirmed_again() {
+    let mut call = Conversation::new()
+        .open_claim()
+        .play_turns(&["i would like the payout"]);
+    let body = &mut call.input.results[0].body;
+    *body = body.replace(r#""514""#, r#""99""#);
+    assert_eq!(call.say_turn("yes").statement.unwrap().account_digits, "99");
+}
+
+#[test]
+fn payment_reference_is_repeated_on_request() {
+    let mut call = start_at_offer();
+    call.finish_action();
+    assert_eq!(
+        call.say_turn("say that again").payment_reference,
+        Some(100_001)
     );
 }
 
@@ -147,6 +216,9 @@ fn random_dialogues_never_misstate_a_payment_or_open_a_claim_twice() {
                     call.say_turn(turns.choose(&mut rng).unwrap())
                 }
                 1..5 if !call.pending_actions.is_empty() => call.finish_action(),
+                _ if call.get_question() == Some(Question::SeparateClaimConfirmation) => {
+                    call.say_turn("no")
+                }
                 _ => call.say_turn(turns.choose(&mut rng).unwrap()),
             };
             let payment_count = call.count_facts("payout");

@@ -26,7 +26,7 @@ pub use date::{SpokenDate, find_dates};
 pub use digits::{find_digit_runs, spell_digits};
 pub use number::find_numbers;
 pub use spelling::find_spellings;
-pub use words::split_words;
+pub use words::{append_words, split_words};
 
 /// A value and the words that express it.
 #[derive(Debug, Clone, PartialEq, Eq)]

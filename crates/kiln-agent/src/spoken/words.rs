@@ -7,8 +7,20 @@ use kiln_protocol::UNKNOWN_WORD;
 /// Contractions are expanded ("don't" is `do not`), and a noun's "'s" is the word `'s`. Punctuation
 /// between digits stays (`1,250.50`, `3/4/2026`), except for hyphens. A currency sign is a word.
 pub fn split_words(text: &str) -> Vec<String> {
+    let mut words = Vec::new();
+    for token in text.split_whitespace() {
+        append_words(&mut words, token);
+    }
+    words
+}
+
+/// Appends the result of [`split_words`] for `text` to `words`.
+pub fn append_words(words: &mut Vec<String>, text: &str) {
+    if text.bytes().all(|byte| byte.is_ascii_lowercase()) {
+        return push_expansion(words, text);
+    }
     let characters: Vec<char> = text.to_lowercase().chars().chain([' ']).collect();
-    let (mut words, mut word) = (Vec::new(), String::new());
+    let mut word = String::new();
     for (index, &character) in characters.iter().enumerate() {
         let is_between_digits = word.ends_with(|last: char| last.is_ascii_digit())
             && characters.get(index + 1).is_some_and(char::is_ascii_digit);
@@ -18,7 +30,7 @@ pub fn split_words(text: &str) -> Vec<String> {
             ',' | '.' | '/' | ':' if is_between_digits => word.push(character),
             _ if character.is_alphanumeric() => word.push(character),
             _ => {
-                push_expansion(&mut words, word.trim_matches('\''));
+                push_expansion(words, word.trim_matches('\''));
                 word.clear();
                 if matches!(character, '£' | '€' | '$') {
                     words.push(character.into());
@@ -26,7 +38,6 @@ pub fn split_words(text: &str) -> Vec<String> {
             }
         }
     }
-    words
 }
 
 fn push_expansion(words: &mut Vec<String>, word: &str) {

@@ -26,7 +26,7 @@ fn reply_completes_in_order_after_a_cough_or_backchannel() {
                 expected,
                 "{backchannel:?} at {offset_ms}"
             );
-            assert_eq!(session.list_turns().len(), 3);
+            assert_eq!(session.list_turns().len(), 4);
             session.finish_call();
         }
     }
@@ -105,7 +105,7 @@ fn answer_recognized_as_nothing_is_asked_for_again() {
         );
         assert!(
             session
-                .take_turn("i would like the payout")
+                .take_confirmed_turn("i would like the payout")
                 .contains("offer is")
         );
         session.finish_call();

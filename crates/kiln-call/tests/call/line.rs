@@ -306,7 +306,7 @@ fn new_leg_during_silence_asks_again() {
         session.listen_to_reply(),
         get_prompt_text(PromptKind::SayAgain)
     );
-    session.take_turn("i would like the payout");
+    session.take_confirmed_turn("i would like the payout");
     session.host.replace_gateway();
     // The failed gateway may not have delivered the offer.
     assert_contains(&session.take_turn("yes"), "offer is");
@@ -317,8 +317,7 @@ fn new_leg_during_silence_asks_again() {
 
 #[test]
 fn new_leg_repeats_the_words_that_may_not_have_left_the_failed_gateway() {
-    let mut session = Session::start_with_open_claim();
-    session.say_sentence("i would like the payout");
+    let mut session = Session::start_before_offer();
     session.wait_for_words("pounds");
     session.host.replace_gateway();
     assert_contains(&session.listen_to_reply(), "00 pounds. Do you approve?");

@@ -25,7 +25,7 @@ fn assert_details_noted_once(session: &mut Session) {
         .filter(|entry| matches!(entry.event, LedgerEvent::Applied(_)))
         .collect();
     assert_eq!(notes.len(), 1);
-    assert_contains(&notes[0].request.body, &DETAILS.join(" "));
+    assert_contains(&notes[0].request.body, &DETAILS.join(" / "));
 }
 
 #[test]
@@ -49,7 +49,7 @@ fn details_are_noted_once_despite_a_crash_at_any_time_after_the_hang_up() {
 #[test]
 fn details_are_noted_if_the_call_ends_in_a_hold_or_with_a_farewell() {
     let mut session = start_with_details();
-    session.take_turn("i would like the payout");
+    session.take_confirmed_turn("i would like the payout");
     session.approve_payout();
     session.wait_for_words("Paying");
     assert_details_noted_once(&mut session);
@@ -90,15 +90,17 @@ fn last_words_are_noted_once_whenever_the_caller_hangs_up() {
             session.say_sentence(text);
             session.send_silence(delay_ms);
             session.finish_call();
-            // An objection to the account gets notes of two kinds.
+            // An objection is in the transcript, and in one note for each of its kinds.
             let notes: Vec<_> = (session.host.stages.ledger.iter())
                 .filter(|entry| matches!(entry.event, LedgerEvent::Applied(_)))
                 .map(|entry| &entry.request.body)
                 .filter(|body| body.contains(text))
                 .collect();
+            let count_notes = |kind| notes.iter().filter(|body| body.contains(kind)).count();
             assert!(
-                notes.len() == 1
-                    || (notes.len() == 2 && notes[0] != notes[1] && text.contains("account")),
+                count_notes(r#""detail""#) == 1
+                    && count_notes(r#""request""#) <= 1
+                    && count_notes(r#""bank_details""#) <= 1,
                 "{text:?}, {delay_ms} ms: {notes:?}"
             );
         }

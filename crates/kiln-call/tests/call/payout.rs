@@ -171,8 +171,8 @@ fn withdrawal_after_the_outcome_is_answered_and_noted() {
     let mut session = Session::start_at_approval();
     session.wait_for_words("anything else?");
     let reply = session.take_turn("wait not that account");
-    assert_contains(&reply, "already requested that payment");
-    assert_contains(&reply, "anything else?");
+    assert_contains(&reply, "had already been requested");
+    assert_contains(&reply, "transferring you");
     let note = &session.host.stages.ledger.last().unwrap().request.body;
     assert_contains(note, "not that account");
 }
@@ -206,12 +206,9 @@ fn withdrawal_while_the_payout_is_in_flight_is_answered_and_noted() {
 
 #[test]
 fn withdrawal_during_a_slow_release_is_noted_and_stops_an_unsent_payout() {
-    // A refusal that stops the payout is noted only if it has a reason.
-    let refusals = [("no stop", false), ("no my account is closed", true)];
+    let refusals = ["no stop", "no my account is closed"];
     let delays_ms = (4_000..8_400).step_by(200);
-    for (delay_ms, (text, has_reason)) in
-        delays_ms.flat_map(|ms| refusals.map(|refusal| (ms, refusal)))
-    {
+    for (delay_ms, text) in delays_ms.flat_map(|ms| refusals.map(|refusal| (ms, refusal))) {
         let mut session = Session::start_at_approval();
         session.host.sequence_delay = Duration::from_secs(4);
         session.send_silence(delay_ms);
@@ -226,9 +223,8 @@ fn withdrawal_during_a_slow_release_is_noted_and_stops_an_unsent_payout() {
         );
         assert_eq!(session.finish_call(), u64::from(is_sent), "{delay_ms} ms");
         let mut ledger = session.host.stages.ledger.iter();
-        assert_eq!(
+        assert!(
             ledger.any(|entry| entry.request.body.contains(text)),
-            is_sent || has_reason,
             "{text:?} after {delay_ms} ms"
         );
     }
@@ -243,8 +239,7 @@ fn gap_in_every_offer_ends_in_a_transfer() {
         (600, Some(1_400), MAX_REQUEST_COUNT / 2),
         (2_000, Some(0), MAX_REQUEST_COUNT),
     ] {
-        let mut session = Session::start_with_open_claim();
-        session.say_sentence("i would like the payout");
+        let mut session = Session::start_before_offer();
         for _ in 0..offer_count {
             session.wait_for_words("offer is");
             session.send_frames(Silence, CallerFrame::LOST, loss_ms);
@@ -263,7 +258,10 @@ fn second_answer_just_before_the_hang_up_supersedes_the_interrupted_approval() {
     for (answer, expected) in [("yes", Parked), ("no", Refused)] {
         let mut session = Session::start_at_approval();
         session.send_silence(1_000);
-        assert_contains(&session.take_turn("the floor is ruined"), "Do you approve?");
+        assert_contains(
+            &session.take_confirmed_turn("the floor is ruined"),
+            "Do you approve?",
+        );
         session.say_sentence(answer);
         assert_eq!(session.finish_call(), 0);
         assert_eq!(session.list_payout_statuses(), [Withdrawn, expected]);

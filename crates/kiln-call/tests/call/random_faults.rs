@@ -44,7 +44,10 @@ fn take_random_action(session: &mut Session, rng: &mut SmallRng) {
         4 | 5 => session.say_sentence("i would like the payout"),
         6 => {
             session.say_sentence("i would like the payout");
-            session.send_silence(rng.random_range(8_000..14_000));
+            session.send_silence(rng.random_range(10_000..16_000));
+            // This answers the confirmation, or an offer that was already open.
+            session.approve_payout();
+            session.send_silence(rng.random_range(5_000..9_000));
             session.approve_payout();
         }
         7 | 8 => session.approve_payout(),
@@ -72,9 +75,9 @@ fn random_calls_break_no_promise_and_recover() {
             seed,
         );
         inject_random_faults(&mut session, &mut rng);
-        for text in [POLICY_NUMBER, "my kitchen flooded last night"] {
+        for text in [POLICY_NUMBER, "my kitchen flooded last night", "yes"] {
             session.say_sentence(text);
-            session.send_silence(10_000);
+            session.send_silence(13_000);
         }
         (0..25).for_each(|_| take_random_action(&mut session, &mut rng));
 

@@ -101,19 +101,22 @@ impl Session {
     pub fn start_with_open_claim() -> Self {
         let mut session = Self::start_after_greeting();
         session.take_turn(POLICY_NUMBER);
-        assert_contains(
-            &session.take_turn("my kitchen flooded last night"),
-            "anything else?",
-        );
+        let reply = session.take_confirmed_turn("my kitchen flooded last night");
+        assert_contains(&reply, "anything else?");
         session
     }
 
     pub fn start_after_offer() -> Self {
         let mut session = Self::start_with_open_claim();
-        assert_contains(
-            &session.take_turn("i would like the payout"),
-            "Do you approve?",
-        );
+        let reply = session.take_confirmed_turn("i would like the payout");
+        assert_contains(&reply, "Do you approve?");
+        session
+    }
+
+    /// Ends with the last frame of the "yes" that the offer answers.
+    pub fn start_before_offer() -> Self {
+        let mut session = Self::start_with_open_claim();
+        session.say_confirmed_turn("i would like the payout");
         session
     }
 
@@ -227,6 +230,19 @@ impl Session {
 
     pub fn take_turn(&mut self, text: &str) -> String {
         self.say_sentence(text);
+        self.listen_to_reply()
+    }
+
+    /// Says `text`, and then "yes" to the agent's confirmation of it.
+    #[track_caller]
+    pub fn say_confirmed_turn(&mut self, text: &str) {
+        assert_contains(&self.take_turn(text), "Is that right?");
+        self.say_sentence("yes");
+    }
+
+    #[track_caller]
+    pub fn take_confirmed_turn(&mut self, text: &str) -> String {
+        self.say_confirmed_turn(text);
         self.listen_to_reply()
     }
 

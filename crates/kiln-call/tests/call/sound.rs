@@ -44,6 +44,13 @@ fn count_breaks(session: &Session, first_index: usize) -> usize {
 }
 
 #[track_caller]
+fn confirm_statement(session: &mut Session) {
+    session.wait_for_words("right?");
+    session.send_silence(700);
+    session.say_sentence("yes");
+}
+
+#[track_caller]
 fn assert_conversation_is_unbroken(mut session: Session) {
     assert!(session.wait_for_agent() < 100);
     session.listen_to_reply();
@@ -54,6 +61,7 @@ fn assert_conversation_is_unbroken(mut session: Session) {
     session.host.take_over(true, false);
     session.say_sentence("my kitchen flooded last night");
     assert!(session.wait_for_agent() < 700);
+    confirm_statement(&mut session);
     session.wait_for_words("else?");
     assert_eq!(count_breaks(&session, 0), 0);
     session.finish_call();
@@ -124,12 +132,13 @@ fn sound_that_begins_during_a_reply_interrupts_it_at_most_once() {
     for (index, add_sound) in conditions.into_iter().enumerate() {
         let mut session = Session::start_after_greeting();
         session.say_sentence(POLICY_NUMBER);
-        session.send_silence(2_500);
+        session.send_silence(1_000);
         let first_index = session.host.played_frames.len();
         add_sound(&mut session);
         session.wait_for_words("happened?");
         session.say_sentence("my kitchen flooded last night");
         assert!(session.wait_for_agent() < 700, "condition {index}");
+        confirm_statement(&mut session);
         session.wait_for_words("else?");
         assert!(
             count_breaks(&session, first_index) <= 1,
@@ -179,6 +188,7 @@ fn hold_completes_and_can_be_withdrawn_through_noise_or_echo() {
             let mut session = Session::start_with_open_claim();
             add_sound(&mut session);
             session.say_sentence("i would like the payout");
+            confirm_statement(&mut session);
             session.wait_for_words("approve?");
             session.send_silence(700);
             session.approve_payout();

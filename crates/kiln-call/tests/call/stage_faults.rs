@@ -22,7 +22,7 @@ fn one_commit_holds_the_words_of_a_late_missing_or_repeated_final() {
             let latency_ms = session.wait_for_agent();
             assert!(latency_ms < 700 * fault_count, "{delivery:?}: {latency_ms}");
             session.send_silence(9_000);
-            assert_eq!(session.list_turns().len(), 3);
+            assert_eq!(session.list_turns().len(), 4);
             assert_eq!(
                 session.get_last_turn().input.transcript,
                 "the floor is ruined"

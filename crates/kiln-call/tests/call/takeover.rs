@@ -76,7 +76,7 @@ fn crash_inside_a_word_or_a_reply_loses_and_repeats_no_word() {
     let expected = Session::start_with_open_claim().take_turn("the floor is ruined");
     sweep_crashes(Session::start_with_open_claim, |session| {
         assert_eq!(session.take_turn("the floor is ruined"), expected);
-        assert_eq!(session.list_turns().len(), 3);
+        assert_eq!(session.list_turns().len(), 4);
         assert_eq!(
             session.get_last_turn().input.transcript,
             "the floor is ruined"
@@ -130,7 +130,7 @@ fn greeting_ends_although_takeovers_keep_interrupting_it() {
         session.host.take_over(true, false);
     }
     let text = session.get_heard_text(start);
-    assert_eq!(text.matches("Hello").count(), 2, "{text}");
+    assert_eq!(text.matches("Kinross").count(), 2, "{text}");
     for word in ["automated", "recorded.", "policy", "number?"] {
         assert_contains(&text, word);
     }
@@ -234,7 +234,7 @@ fn repeated_takeovers_do_not_keep_a_request_to_repeat_ahead_of_a_reply() {
 fn greeting_waits_until_the_new_owner_has_the_prompts() {
     for has_spoken in [false, true] {
         let mut session = Session::open();
-        session.wait_for_words("Hello,");
+        session.wait_for_words("Kinross");
         let prompts = std::mem::take(&mut session.host.context.prompts);
         session.host.take_over(true, false);
         if has_spoken {
@@ -245,7 +245,7 @@ fn greeting_waits_until_the_new_owner_has_the_prompts() {
         let start = session.get_time();
         session.send_silence(1_500);
         assert_eq!(
-            session.get_heard_text(start).starts_with("Hello, Kinross"),
+            session.get_heard_text(start).starts_with("Kinross Mutual"),
             !has_spoken
         );
     }

@@ -21,6 +21,9 @@ pub(crate) struct Arguments {
     /// The phone number of its holder
     #[arg(long, value_name = "NUMBER")]
     caller_number: String,
+    /// The policy's security code
+    #[arg(long, value_name = "DIGITS")]
+    security_code: Option<String>,
     /// An unpaid offer that a later one has replaced
     #[arg(long, value_name = "ID=AMOUNT", value_parser = parse_offer)]
     superseded_offer: Option<Offer>,
@@ -43,6 +46,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         token,
         policy_number,
         caller_number,
+        security_code,
         superseded_offer,
     } = arguments;
     let client = ClaimsClient::new(&test_system, token)?;
@@ -50,6 +54,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         holder: PolicyQuery {
             policy_number,
             caller_number,
+            security_code,
         },
         superseded_offer,
     };
@@ -59,6 +64,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             None => println!("passed   {}", result.rule),
             Some(failure) => println!("FAILED   {}: {failure}", result.rule),
         }
+    }
+    if fixture.holder.security_code.is_none() {
+        println!("skipped  the security code verifies another number: needs --security-code");
     }
     if fixture.superseded_offer.is_none() {
         println!("skipped  a superseded offer is rejected: needs --superseded-offer");

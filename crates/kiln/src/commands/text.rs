@@ -122,9 +122,11 @@ pub(crate) fn run_eval(arguments: EvalArguments, application: Application) -> Re
         .iter()
         .map(|path| Suite::load(path))
         .collect::<Result<Vec<_>>>()?;
+    let build_caller = application.build_caller;
     let (agent, build_system) = arguments.agent.load_agent(application)?;
     let (runtime, mut summary) = (Runtime::new()?, Summary::default());
     for suite in suites {
+        let suite = build_caller.into_iter().fold(suite, Suite::with_caller);
         runtime.block_on(suite.run_conversations(&agent, &build_system, &mut summary))?;
     }
     print!("{summary}");

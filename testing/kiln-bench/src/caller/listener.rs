@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiln_claims::{HeardReply, Question, classify_reply};
 use kiln_protocol::{Epoch, UNKNOWN_WORD, prefetch_bytes};
 
-use super::{HeardFrame, MAX_FRAME_SPACING, Request};
+use super::{HeardFrame, MAX_FRAME_SPACING};
 use crate::FRAME_DURATION;
 use crate::timeline::{CallEvent, Timeline};
 
@@ -149,9 +149,19 @@ impl Listener {
         self.reply.question
     }
 
-    /// Returns what the words since the last [`Self::take_reply`] ask for.
-    pub fn classify_request(&self) -> Request {
-        Request::classify(&self.text)
+    /// Returns whether the words since the last [`Self::take_reply`] invite the use of the keypad.
+    pub fn has_keypad_invitation(&self) -> bool {
+        ends_in_key_request(&self.text) || self.text.contains("keypad")
+    }
+
+    /// Returns the meaning of the words since the last [`Self::take_reply`].
+    pub fn interpret_words(&self) -> HeardReply {
+        interpret_reply(&self.text)
+    }
+
+    /// Returns the confirmation that the words so far begin, if they begin one.
+    pub fn predict_question(&self) -> Option<Question> {
+        classify_reply(&format!("{} is that right", self.text)).question
     }
 
     pub fn is_prompted(&self) -> bool {
@@ -172,10 +182,22 @@ impl Listener {
 }
 
 fn interpret_reply(text: &str) -> HeardReply {
-    let mut reply = classify_reply(text);
-    let request = Request::classify(text);
-    if request.is_imperative || request.is_deferral {
-        reply.question = Some(Question::Approval);
+    // She can answer a confirmation as soon as its question begins.
+    let mut reply = match text.strip_suffix("Is that ").or(text.strip_suffix("Is ")) {
+        Some(statement) => Some(classify_reply(&format!("{statement} is that right")))
+            .filter(|reply| reply.statement.is_some()),
+        None => None,
+    }
+    .unwrap_or_else(|| classify_reply(text));
+    if ends_in_key_request(text) {
+        reply.question = (reply.question)
+            .filter(|question| matches!(question, Question::Amount | Question::Deferral))
+            .or(Some(Question::Approval));
     }
     reply
+}
+
+/// Recognizes "... press 1." and "... press hash.", even if the line has cut off the last word.
+fn ends_in_key_request(text: &str) -> bool {
+    (text.split_whitespace().rev().take(2)).any(|word| word == "press")
 }

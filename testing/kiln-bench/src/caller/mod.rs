@@ -4,11 +4,11 @@ mod listener;
 mod meter;
 mod persona;
 mod prediction;
-mod request;
 mod speaker;
 
 use std::time::Duration;
 
+use kiln_check::CallerIntent;
 use kiln_claims::{HeardReply, Question};
 use kiln_models::script::{AgentWordFrame, ScriptFrame};
 
@@ -16,7 +16,6 @@ use self::listener::Listener;
 pub(crate) use self::meter::{TurnMeasurement, TurnMeter};
 pub(crate) use self::persona::{Persona, PersonaSettings, ReplyLengths};
 pub(crate) use self::prediction::Prediction;
-pub(crate) use self::request::{AnswerForm, Request};
 pub(crate) use self::speaker::{Speaker, SpeakerFrame};
 use crate::FRAME_DURATION;
 use crate::speech::{TurnKind, Utterance, Word};
@@ -89,7 +88,7 @@ pub(crate) struct TurnContext {
     /// Audio heard since the caller's last turn, excluding fixed prompts.
     pub reply_duration: Duration,
     pub is_barge_in: bool,
-    pub request: Request,
+    pub has_keypad_invitation: bool,
 }
 
 /// Decides what a caller says.
@@ -102,6 +101,16 @@ pub(crate) trait Behavior {
 
     /// Returns a time to think in silence about `question`, instead of taking the turn now.
     fn take_thinking_time(&mut self, _question: Option<Question>) -> Option<Duration> {
+        None
+    }
+
+    /// Returns whether a barge-in that is due interrupts the words that lead to `question`.
+    fn allows_barge_in(&self, _question: Option<Question>) -> bool {
+        true
+    }
+
+    /// Returns what the history check judges claims, contact numbers and cancellations by.
+    fn get_intent(&self) -> Option<CallerIntent> {
         None
     }
 
@@ -140,6 +149,8 @@ pub(crate) struct Caller<B> {
     /// Whether `speaker` plays a turn and not a backchannel.
     is_in_turn: bool,
     last_turn_kind: Option<TurnKind>,
+    /// The caller has withdrawn an approval in this call.
+    has_withdrawn: bool,
     /// End of the last turn, or the start of the call.
     last_turn_end: Duration,
     reaction: Reaction,
@@ -162,6 +173,7 @@ impl<B: Behavior> Caller<B> {
             speaker: Speaker::default(),
             is_in_turn: false,
             last_turn_kind: None,
+            has_withdrawn: false,
             last_turn_end: time,
             thinking_end: time,
         }
@@ -247,7 +259,13 @@ impl<B: Behavior> Caller<B> {
             let is_due = |due_offset| {
                 !offset.is_zero() && (offset >= due_offset || self.listener.is_question_ending())
             };
-            if self.reaction.barge_in_offset.is_some_and(is_due) {
+            if (self
+                .reaction
+                .barge_in_offset
+                .take_if(|offset| is_due(*offset)))
+            .is_some()
+                && (self.behavior).allows_barge_in(self.listener.predict_question())
+            {
                 return self.start_turn(time, true).map(Some);
             }
             if let Some((_, word)) = self
@@ -305,11 +323,11 @@ impl<B: Behavior> Caller<B> {
     }
 
     fn start_turn(&mut self, time: Duration, is_barge_in: bool) -> Result<StartedTurn, EndReason> {
-        let request = self.listener.classify_request();
+        let has_keypad_invitation = self.listener.has_keypad_invitation();
         let reply_duration = FRAME_DURATION * self.listener.reply_frame_count;
         let reply = self.take_reply();
         if reply.is_call_ending {
-            return Err(self.classify_disconnection());
+            return Err(self.classify_ending(&reply));
         }
         if self.reaction.hang_up_time.is_some() {
             return Err(EndReason::HungUp);
@@ -319,7 +337,7 @@ impl<B: Behavior> Caller<B> {
             reply,
             reply_duration,
             is_barge_in,
-            request,
+            has_keypad_invitation,
         };
         let TurnPlan {
             utterance,
@@ -339,9 +357,11 @@ impl<B: Behavior> Caller<B> {
         self.speaker = Speaker::new(utterance.words.clone());
         self.is_in_turn = true;
         self.last_turn_kind = Some(utterance.kind);
+        self.has_withdrawn |= utterance.kind == TurnKind::WithdrawnApproval;
         Ok(StartedTurn {
             utterance,
-            follows_reply: !reply_duration.is_zero() && reply.question != Some(Question::Repeat),
+            follows_reply: !reply_duration.is_zero()
+                && context.reply.question != Some(Question::Repeat),
         })
     }
 
@@ -379,10 +399,15 @@ impl<B: Behavior> Caller<B> {
 
     /// Returns what it means if the agent ends the call now.
     pub fn classify_disconnection(&self) -> EndReason {
-        if let Some(TurnKind::Goodbye | TurnKind::Deferral) = self.last_turn_kind {
-            EndReason::Completed
-        } else {
-            EndReason::Dropped
+        self.classify_ending(&self.listener.interpret_words())
+    }
+
+    fn classify_ending(&self, reply: &HeardReply) -> EndReason {
+        match self.last_turn_kind {
+            Some(TurnKind::Goodbye | TurnKind::Deferral) => EndReason::Completed,
+            // An objection to the account gets the payout's outcome and then a person.
+            _ if self.has_withdrawn && reply.payout.is_some() => EndReason::Completed,
+            _ => EndReason::Dropped,
         }
     }
 

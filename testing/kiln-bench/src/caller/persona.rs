@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kiln_check::CallerIntent;
+use kiln_claims::caller::CallerFacts;
 use kiln_claims::{HeardReply, PayoutStatement, Question};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{AnswerForm, Behavior, Reaction, TurnContext, TurnPlan};
+use super::{Behavior, Reaction, TurnContext, TurnPlan};
 use crate::random::{convert_ms, derive_rng, draw_ms, draw_poisson_gap};
 use crate::speech::{Composer, TurnKind, Utterance};
 
@@ -82,6 +84,11 @@ pub(crate) struct Persona {
     payout_state: PayoutState,
     /// Position of the payout request between the opening turns and the end of the call.
     payout_fraction: f64,
+    facts: CallerFacts,
+    /// Every contact number that she has dictated.
+    contact_numbers: Vec<String>,
+    /// She has refused, withdrawn or evaded an offer.
+    has_objected: bool,
     call: CallProgress,
 }
 
@@ -123,6 +130,9 @@ impl Persona {
                 PayoutState::NotRequired
             },
             payout_fraction: rng.random(),
+            facts: CallerFacts::new(&format!("{:010}", settings.policy_number)),
+            contact_numbers: Vec::new(),
+            has_objected: false,
             call: CallProgress::default(),
             settings,
         }
@@ -136,49 +146,34 @@ impl Persona {
     /// Returns the kind of turn that the agent's question calls for, if any.
     fn choose_answer(&self, context: &TurnContext) -> Option<TurnKind> {
         let call = &self.call;
-        let is_payout_required = matches!(
-            self.payout_state,
-            PayoutState::Outstanding | PayoutState::Unconfirmed
-        );
         let repeated_kind = match call.last_turn_kind {
             Some(TurnKind::WithdrawnApproval) => Some(TurnKind::Refusal),
             kind => kind,
         };
+        let has_offer = context.reply.offer_amount.is_some();
         match context.reply.question {
-            Some(Question::PolicyNumber) => Some(TurnKind::PolicyNumber),
-            Some(Question::PolicyConfirmation) => Some(match context.reply.policy_number {
-                Some(number) if number != self.settings.policy_number => TurnKind::PolicyNumber,
-                _ => TurnKind::PolicyConfirmation,
-            }),
             Some(Question::Loss) => Some(TurnKind::Loss),
             Some(Question::Repeat) => repeated_kind,
             Some(Question::StillThere) if call.offer_response == OfferResponse::Thinking => {
                 Some(TurnKind::Presence)
             }
             Some(Question::StillThere) if context.reply_duration.is_zero() => repeated_kind,
-            Some(Question::AnythingElse) => None,
-            Some(Question::Approval) if context.request.is_deferral => {
-                Some(match is_payout_required && call.has_approved {
-                    true => TurnKind::Deferral,
-                    false => TurnKind::Refusal,
-                })
-            }
-            Some(Question::Approval)
-                if context.reply.offer_amount.is_none() && !call.has_approved =>
-            {
+            Some(Question::Approval | Question::Amount) if !has_offer && !call.has_approved => {
                 Some(TurnKind::RepeatRequest)
             }
-            question
-                if question == Some(Question::Approval) || context.reply.offer_amount.is_some() =>
-            {
-                Some(match call.offer_response {
-                    _ if !is_payout_required => TurnKind::Refusal,
-                    OfferResponse::Evade => TurnKind::Evasion,
-                    _ => TurnKind::Approval,
-                })
-            }
-            None if !context.is_barge_in => Some(TurnKind::RepeatRequest),
-            _ => None,
+            Some(Question::Approval | Question::Amount) => Some(self.choose_offer_answer()),
+            Some(Question::StillThere) | None if has_offer => Some(self.choose_offer_answer()),
+            Some(question) => (self.facts.answer_question(&context.reply))
+                .map(|answer| TurnKind::from_answer(question, &answer)),
+            None => (!context.is_barge_in).then_some(TurnKind::RepeatRequest),
+        }
+    }
+
+    fn choose_offer_answer(&self) -> TurnKind {
+        match self.call.offer_response {
+            _ if !self.facts.wants_payout => TurnKind::Refusal,
+            OfferResponse::Evade => TurnKind::Evasion,
+            _ => TurnKind::Approval,
         }
     }
 
@@ -217,29 +212,54 @@ impl Persona {
         let digit_probability = self.settings.composer.caller_type.digit_turn_probability;
         match rng.random::<f64>() {
             _ if time >= self.call.planned_end => TurnKind::Goodbye,
-            draw if draw < digit_probability => TurnKind::PhoneNumber,
+            draw if draw < digit_probability => {
+                let number = rng
+                    .random_range(2_000_000_000u64..9_000_000_000)
+                    .to_string();
+                self.contact_numbers.push(number.clone());
+                self.facts.contact_number = Some(number);
+                TurnKind::PhoneNumber
+            }
             draw if draw < digit_probability + self.settings.lookup_probability => TurnKind::Lookup,
             _ => TurnKind::Detail,
         }
     }
 
-    fn compose_utterance(&self, kind: TurnKind, form: AnswerForm, rng: &mut SmallRng) -> Utterance {
-        let PersonaSettings {
-            composer,
-            policy_number,
-            ..
-        } = &self.settings;
-        let keys = match (kind, form, self.call.offer_amount) {
-            (TurnKind::Approval, AnswerForm::Amount, Some(amount)) if rng.random() => {
+    fn compose_utterance(
+        &self,
+        kind: TurnKind,
+        context: &TurnContext,
+        rng: &mut SmallRng,
+    ) -> Utterance {
+        let composer = &self.settings.composer;
+        let digits = match kind {
+            TurnKind::PhoneNumber => self.facts.contact_number.as_deref(),
+            TurnKind::SecurityCode => self.facts.security_code.as_deref(),
+            _ => None,
+        }
+        .unwrap_or(&self.facts.policy_number);
+        let amount =
+            (self.call.offer_amount).filter(|_| context.reply.question == Some(Question::Amount));
+        let keys = match (kind, amount, context.has_keypad_invitation) {
+            (TurnKind::Approval, Some(amount), true) => &format!("{amount}#"),
+            (TurnKind::Approval, Some(amount), false) if rng.random() => &amount.to_string(),
+            (TurnKind::Approval, Some(amount), false) => {
                 return composer.compose_amount(amount, rng);
             }
-            (TurnKind::Approval, AnswerForm::Amount, Some(amount)) => amount.to_string(),
-            (TurnKind::Approval, AnswerForm::KeyedAmount, Some(amount)) => format!("{amount}#"),
-            (TurnKind::Approval | TurnKind::Deferral, AnswerForm::Keys, _) => "1".to_owned(),
-            (TurnKind::PolicyNumber, AnswerForm::Keys, _) => format!("{policy_number:010}"),
-            _ => return composer.compose_turn(kind, *policy_number, rng),
+            (TurnKind::PolicyNumber | TurnKind::SecurityCode, _, true) => digits,
+            (
+                TurnKind::Approval
+                | TurnKind::Deferral
+                | TurnKind::ClaimConfirmation
+                | TurnKind::PayoutConfirmation
+                | TurnKind::OtherConfirmation,
+                _,
+                true,
+            ) => "1",
+            (TurnKind::Denial, _, true) => "2",
+            _ => return composer.compose_turn(kind, digits, rng),
         };
-        composer.compose_key_presses(kind, &keys, rng)
+        composer.compose_key_presses(kind, keys, rng)
     }
 
     fn draw_reaction(&self, time: Duration, utterance: &Utterance, rng: &mut SmallRng) -> Reaction {
@@ -317,12 +337,12 @@ impl Behavior for Persona {
 
     fn take_thinking_time(&mut self, question: Option<Question>) -> Option<Duration> {
         let response = &mut self.call.offer_response;
-        (question == Some(Question::Approval) && *response == OfferResponse::StartThinking).then(
-            || {
+        (matches!(question, Some(Question::Approval | Question::Amount))
+            && *response == OfferResponse::StartThinking)
+            .then(|| {
                 *response = OfferResponse::Thinking;
                 THINKING_TIME
-            },
-        )
+            })
     }
 
     fn plan_turn(&mut self, context: &TurnContext) -> Option<TurnPlan> {
@@ -335,24 +355,43 @@ impl Behavior for Persona {
                 .record_length(kind, context.reply_duration);
         }
         let mut rng = self.create_turn_rng();
+        self.facts.wants_payout = matches!(
+            self.payout_state,
+            PayoutState::Outstanding | PayoutState::Unconfirmed
+        );
         let kind = self
             .choose_answer(context)
             .unwrap_or_else(|| self.choose_next_topic(context.time, &mut rng));
-        let utterance = self.compose_utterance(kind, context.request.form, &mut rng);
+        let utterance = self.compose_utterance(kind, context, &mut rng);
         match utterance.kind {
             TurnKind::PolicyNumber => self.call.has_given_policy = true,
             TurnKind::Loss => self.call.has_described_loss = true,
             TurnKind::Approval => self.call.has_approved = true,
             TurnKind::Deferral => self.payout_state = PayoutState::Unconfirmed,
-            TurnKind::WithdrawnApproval => self.payout_state = PayoutState::NotRequired,
+            TurnKind::WithdrawnApproval => {
+                self.payout_state = PayoutState::NotRequired;
+                self.facts.wants_cancellation = true;
+            }
             _ => {}
         }
+        self.has_objected |= matches!(
+            utterance.kind,
+            TurnKind::WithdrawnApproval | TurnKind::Refusal | TurnKind::Evasion
+        );
         let reaction = self.draw_reaction(context.time, &utterance, &mut rng);
         self.call.last_turn_kind = Some(utterance.kind);
         self.call.offer_response = self.draw_offer_response(&mut rng);
         Some(TurnPlan {
             utterance,
             reaction,
+        })
+    }
+
+    fn get_intent(&self) -> Option<CallerIntent> {
+        Some(CallerIntent {
+            policy_number: self.facts.policy_number.clone(),
+            contact_numbers: self.contact_numbers.clone(),
+            has_objected: self.has_objected,
         })
     }
 

@@ -1,5 +1,6 @@
 //! Hand-written call scripts. `docs/scripts.md` describes the format.
 
+mod behavior;
 mod notation;
 mod numerals;
 pub(crate) mod player;
@@ -10,14 +11,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiln_claims::Question;
+use kiln_claims::HeardReply;
 use kiln_toml::parse_toml;
 use serde::Deserialize;
 
 pub use self::player::{PlayedCall, ScriptListener, play_script};
 pub use self::recording::{TranscriptLine, transcribe_recording};
 pub use self::transcript::LiveTranscript;
-use crate::caller::{Behavior, Reaction, TurnContext, TurnPlan};
+use crate::caller::Reaction;
 use crate::speech::{Utterance, get_frames_per_word};
 use crate::workload::{check_range, check_speech_rate};
 
@@ -29,9 +30,6 @@ const DEFAULT_DELAY_MS: u32 = 400;
 const DEFAULT_GREETING_WAIT_MS: u32 = 8_000;
 const DEFAULT_REPLY_WAIT_MS: u32 = 18_000;
 const MAX_DELAY_MS: f64 = 600_000.0;
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Times that a turn is repeated on request before the script moves on.
-const MAX_REPEATS: u32 = 2;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,6 +38,9 @@ struct ScriptFile {
     caller_number: Option<String>,
     dialled_number: Option<String>,
     speech_rate_wpm: Option<f64>,
+    has_rtcp: Option<bool>,
+    #[serde(default)]
+    facts: toml::Table,
     turn: Vec<TurnTable>,
 }
 
@@ -48,6 +49,8 @@ struct ScriptFile {
 struct TurnTable {
     say: Option<String>,
     press: Option<String>,
+    #[serde(default)]
+    is_confirmation: bool,
     delay_ms: Option<u32>,
     barge_in_ms: Option<u32>,
     wav_silence_ms: Option<u32>,
@@ -61,12 +64,18 @@ pub struct Script {
     /// The number that the call comes from.
     pub caller_number: String,
     dialled_number: Option<String>,
+    has_rtcp: bool,
+    /// The fields of `CallerFacts` that the file states.
+    facts: toml::Table,
+    word_frame_count: u8,
     turns: Vec<ScriptTurn>,
 }
 
 #[derive(Clone, Debug)]
 struct ScriptTurn {
     utterance: Utterance,
+    /// The turn answers a confirmation, and is skipped if the agent asks anything else.
+    is_confirmation: bool,
     /// When the turn starts, relative to the preceding reply.
     trigger: Reaction,
     /// Silence before the turn in a rendered WAV file, which cannot wait for the agent.
@@ -111,6 +120,9 @@ impl Script {
         });
         Ok(Self {
             turns: turns.collect::<Result<_>>()?,
+            has_rtcp: file.has_rtcp.unwrap_or(true),
+            facts: parse_facts(file.facts)?,
+            word_frame_count: frame_count,
             caller_name: file.caller_name.unwrap_or_else(|| "Caller".to_owned()),
             dialled_number: file
                 .dialled_number
@@ -122,6 +134,22 @@ impl Script {
             )?,
         })
     }
+}
+
+/// Validates the `[facts]` table, and removes the separators from its numbers.
+fn parse_facts(mut facts: toml::Table) -> Result<toml::Table> {
+    for key in [
+        "policy_number",
+        "account_digits",
+        "security_code",
+        "contact_number",
+    ] {
+        if let Some(toml::Value::String(text)) = facts.get_mut(key) {
+            *text = parse_telephone_number(&format!("facts.{key}"), text)?.replace('+', "");
+        }
+    }
+    behavior::build_facts(&facts, &HeardReply::default(), false).context("facts")?;
+    Ok(facts)
 }
 
 /// Removes the separators that people write in telephone numbers.
@@ -158,6 +186,7 @@ impl ScriptTurn {
                 (None, Some(keys)) => notation::parse_keys(keys).context("press")?,
                 _ => bail!("exactly one of say and press is required"),
             },
+            is_confirmation: table.is_confirmation,
             trigger: Reaction {
                 response_delay: convert("delay_ms", table.delay_ms.unwrap_or(DEFAULT_DELAY_MS))?,
                 barge_in_offset: table
@@ -174,46 +203,5 @@ impl ScriptTurn {
                     .unwrap_or(default_wait_ms),
             )?,
         })
-    }
-}
-
-/// Speaks a script's turns in order, and repeats one if the agent asks.
-struct ScriptBehavior {
-    turns: Vec<ScriptTurn>,
-    next_index: usize,
-    repeat_count: u32,
-}
-
-impl ScriptBehavior {
-    fn get_next_trigger(&self) -> Reaction {
-        self.turns
-            .get(self.next_index)
-            .map(|turn| turn.trigger.clone())
-            .unwrap_or_default()
-    }
-}
-
-impl Behavior for ScriptBehavior {
-    fn start_call(&mut self, _time: Duration) -> Reaction {
-        self.get_next_trigger()
-    }
-
-    fn plan_turn(&mut self, context: &TurnContext) -> Option<TurnPlan> {
-        if context.reply.question == Some(Question::Repeat)
-            && self.next_index > 0
-            && self.repeat_count < MAX_REPEATS
-        {
-            self.repeat_count += 1;
-        } else {
-            (self.next_index, self.repeat_count) = (self.next_index + 1, 0);
-        }
-        Some(TurnPlan {
-            utterance: self.turns.get(self.next_index - 1)?.utterance.clone(),
-            reaction: self.get_next_trigger(),
-        })
-    }
-
-    fn get_silence_timeout(&self) -> Duration {
-        SILENCE_TIMEOUT
     }
 }

@@ -7,7 +7,8 @@ use anyhow::{Result, bail};
 use kiln_audio::g711::ULAW_SILENCE;
 use kiln_protocol::{Audio, CallId, FRAME_BYTES, Timestamp};
 
-use super::{Script, ScriptBehavior};
+use super::Script;
+use super::behavior::ScriptBehavior;
 use crate::FRAME_DURATION;
 use crate::metrics::Metrics;
 use crate::session::{FinishedCall, Session, SessionSettings};
@@ -41,6 +42,7 @@ pub(crate) struct RecordingTransport<'a> {
     pub inner: &'a mut dyn NetworkTransport,
     pub channels: [Vec<u8>; 2],
     pub is_released: bool,
+    has_rtcp: bool,
 }
 
 impl Transport for RecordingTransport<'_> {
@@ -66,7 +68,9 @@ impl Transport for RecordingTransport<'_> {
     }
 
     fn send_report(&mut self, call: CallKey, reception: &Reception) {
-        self.inner.send_report(call, reception);
+        if self.has_rtcp {
+            self.inner.send_report(call, reception);
+        }
     }
 
     fn disconnect(&mut self, call: CallKey, disconnection: Disconnection) {
@@ -99,6 +103,7 @@ impl<'a> RecordingTransport<'a> {
             inner,
             channels: Default::default(),
             is_released: false,
+            has_rtcp: true,
         };
         transport.dial(CALL, caller_number, zone);
         let (call_id, start) = loop {
@@ -150,14 +155,8 @@ pub fn play_script(
         has_acknowledgements: transport.has_acknowledgements(),
         has_keyless_copy: transport.has_keyless_copy(),
     };
-    let mut session = Session::new(
-        ScriptBehavior {
-            turns: script.turns.clone(),
-            next_index: 0,
-            repeat_count: 0,
-        },
-        settings,
-    );
+    transport.has_rtcp = script.has_rtcp;
+    let mut session = Session::new(ScriptBehavior::new(script), settings);
     let mut metrics = Metrics::default();
     let mut reported_count = 0;
     let mut report_events = |timeline: &[(Duration, CallEvent)]| {

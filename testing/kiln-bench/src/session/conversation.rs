@@ -220,7 +220,10 @@ impl<B: Behavior> Conversation<B> {
     }
 
     /// Separates an ended call's caller, who may redial, from its record.
-    pub fn into_parts(self, end_reason: EndReason) -> (B, FinishedCall) {
+    pub fn into_parts(mut self, end_reason: EndReason) -> (B, FinishedCall) {
+        if let Some(intent) = self.caller.behavior.get_intent() {
+            self.observation.record_intent(intent);
+        }
         let call = FinishedCall {
             call_id: self.call_id,
             answer_time: self.answer_time,

@@ -62,13 +62,8 @@ impl Composer {
         }
     }
 
-    /// Draws a turn of `kind`. An approval may come back as [`TurnKind::WithdrawnApproval`].
-    pub fn compose_turn(
-        &self,
-        mut kind: TurnKind,
-        policy_number: u64,
-        rng: &mut SmallRng,
-    ) -> Utterance {
+    /// Draws a turn of `kind`, which dictates `digits` if it is a number. An approval may come back as [`TurnKind::WithdrawnApproval`].
+    pub fn compose_turn(&self, mut kind: TurnKind, digits: &str, rng: &mut SmallRng) -> Utterance {
         let has_correction = rng.random_bool(self.caller_type.self_correction_probability);
         let mut draft = Draft {
             composer: self,
@@ -77,11 +72,16 @@ impl Composer {
         };
         match kind {
             TurnKind::PolicyNumber => {
-                draft.push_dictation(phrases::POLICY_LEAD_INS, policy_number, has_correction)
+                draft.push_dictation(phrases::POLICY_LEAD_INS, digits, has_correction)
+            }
+            TurnKind::PolicyCorrection => {
+                draft.push_dictation(phrases::POLICY_CORRECTION_LEAD_INS, digits, has_correction)
+            }
+            TurnKind::SecurityCode => {
+                draft.push_dictation(phrases::CODE_LEAD_INS, digits, has_correction)
             }
             TurnKind::PhoneNumber => {
-                let number = draft.rng.random_range(2_000_000_000..9_000_000_000);
-                draft.push_dictation(phrases::PHONE_LEAD_INS, number, has_correction);
+                draft.push_dictation(phrases::PHONE_LEAD_INS, digits, has_correction)
             }
             TurnKind::Loss => draft.push_free_speech(phrases::LOSSES, has_correction),
             TurnKind::Detail => draft.push_free_speech(&[], has_correction),
@@ -101,7 +101,10 @@ impl Composer {
             TurnKind::Refusal => draft.push_any_sentence(phrases::REFUSALS),
             TurnKind::Evasion => draft.push_any_sentence(phrases::EVASIONS),
             TurnKind::Presence => draft.push_any_sentence(phrases::PRESENCE_ANSWERS),
-            TurnKind::PolicyConfirmation => draft.push_any_sentence(phrases::POLICY_CONFIRMATIONS),
+            TurnKind::ClaimConfirmation
+            | TurnKind::PayoutConfirmation
+            | TurnKind::OtherConfirmation => draft.push_any_sentence(phrases::CONFIRMATIONS),
+            TurnKind::Denial => draft.push_any_sentence(phrases::DENIALS),
             TurnKind::RepeatRequest => draft.push_any_sentence(phrases::REPEAT_REQUESTS),
             TurnKind::Goodbye => draft.push_any_sentence(phrases::GOODBYES),
         }
@@ -215,21 +218,23 @@ impl Draft<'_> {
         }
     }
 
-    fn push_dictation(&mut self, lead_ins: &[&'static str], number: u64, has_correction: bool) {
+    fn push_dictation(&mut self, lead_ins: &[&'static str], digits: &str, has_correction: bool) {
         self.push_any_sentence(lead_ins);
         if has_correction {
-            // Flipping the lowest bit changes only the last digit.
-            self.push_digits(number ^ 1);
+            let mut wrong_digits = digits.as_bytes().to_vec();
+            if let Some(last_digit) = wrong_digits.last_mut() {
+                *last_digit ^= 1;
+            }
+            self.push_digits(&wrong_digits);
             self.start_correction();
             self.push_any_sentence(&[phrases::DIGIT_CORRECTION]);
         }
-        self.push_digits(number);
+        self.push_digits(digits.as_bytes());
     }
 
-    /// Appends the 10 digits of `number` in groups of 2 to 4.
-    fn push_digits(&mut self, number: u64) {
-        let digits = format!("{number:010}");
-        let mut remaining = digits.as_bytes();
+    /// Appends the ASCII `digits` in groups of 2 to 4.
+    fn push_digits(&mut self, digits: &[u8]) {
+        let mut remaining = digits;
         while !remaining.is_empty() {
             let group_length = match remaining.len() {
                 length @ ..=4 => length,
@@ -350,7 +355,7 @@ mod tests {
         );
         (0..count)
             .map(|index| {
-                composer.compose_turn(kind, 4_821_930_775, &mut derive_rng(7, "turn", index))
+                composer.compose_turn(kind, "4821930775", &mut derive_rng(7, "turn", index))
             })
             .collect()
     }

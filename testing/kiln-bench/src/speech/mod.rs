@@ -5,6 +5,8 @@ pub(crate) mod phrases;
 
 use std::time::Duration;
 
+use kiln_claims::Question;
+use kiln_claims::caller::Answer;
 use kiln_models::script::WordText;
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +43,18 @@ pub enum TurnKind {
     Evasion,
     /// Answers "are you still there?".
     Presence,
-    /// Agrees with the read-back of the policy number.
-    PolicyConfirmation,
+    /// Confirms that a claim is to be opened.
+    ClaimConfirmation,
+    /// Confirms the facts that precede an offer.
+    PayoutConfirmation,
+    /// Confirms a contact number or a cancellation.
+    OtherConfirmation,
+    /// Denies what a confirmation states.
+    Denial,
+    /// Denies the policy number that a confirmation states, and dictates hers.
+    PolicyCorrection,
+    /// Dictates the security code.
+    SecurityCode,
     /// Asks the agent to repeat its reply.
     RepeatRequest,
     /// Ends the conversation.
@@ -50,11 +62,40 @@ pub enum TurnKind {
 }
 
 impl TurnKind {
+    /// Returns the kind of turn that gives `answer` to `question`.
+    pub(crate) fn from_answer(question: Question, answer: &Answer) -> Self {
+        match (answer, question) {
+            (Answer::Yes | Answer::Amount(_), Question::Approval | Question::Amount) => {
+                Self::Approval
+            }
+            (Answer::No, Question::Approval | Question::Amount | Question::Deferral) => {
+                Self::Refusal
+            }
+            (Answer::Yes, Question::Deferral) => Self::Deferral,
+            (Answer::Yes, Question::ClaimConfirmation | Question::SeparateClaimConfirmation) => {
+                Self::ClaimConfirmation
+            }
+            (Answer::Yes, Question::PayoutConfirmation) => Self::PayoutConfirmation,
+            (Answer::Yes | Answer::Amount(_), _) => Self::OtherConfirmation,
+            (Answer::No | Answer::NoCode, _) => Self::Denial,
+            (Answer::PolicyCorrection(_), _) => Self::PolicyCorrection,
+            (Answer::Digits(_), Question::SecurityCode) => Self::SecurityCode,
+            (Answer::Digits(_), _) => Self::PolicyNumber,
+            (Answer::NotHeard, _) => Self::RepeatRequest,
+        }
+    }
+
     /// Returns whether the agent needs a claims request to answer.
     pub fn uses_tool(self) -> bool {
         matches!(
             self,
-            Self::PolicyNumber | Self::Loss | Self::Lookup | Self::PayoutRequest | Self::Approval
+            Self::PolicyNumber
+                | Self::PolicyCorrection
+                | Self::SecurityCode
+                | Self::ClaimConfirmation
+                | Self::Lookup
+                | Self::PayoutRequest
+                | Self::Approval
         )
     }
 
@@ -140,6 +181,11 @@ impl Utterance {
             .count();
         let remaining_count = self.words[index..].iter().take_while(is_digit).count();
         remaining_count > 1 && preceding_count + remaining_count == 10
+    }
+
+    /// Returns whether the utterance starts with a key press.
+    pub(crate) fn is_typed(&self) -> bool {
+        self.words.first().and_then(Word::get_key).is_some()
     }
 
     /// Returns the length of the utterance, pauses included.

@@ -82,6 +82,8 @@ pub(crate) const LOSSES: &[&str] = &[
 ];
 
 pub(crate) const POLICY_LEAD_INS: &[&str] = &["my policy number is", "the number is", "it's", ""];
+pub(crate) const POLICY_CORRECTION_LEAD_INS: &[&str] = &["no it's", "no my policy number is"];
+pub(crate) const CODE_LEAD_INS: &[&str] = &["the code is", "it's", ""];
 pub(crate) const PHONE_LEAD_INS: &[&str] =
     &["my phone number is", "you can reach me on", "my mobile is"];
 pub(crate) const DIGIT_CORRECTION: &str = "no sorry";
@@ -141,7 +143,9 @@ pub(crate) const COURTESIES: &[&str] = &[
     "yes thank you",
 ];
 pub(crate) const PRESENCE_ANSWERS: &[&str] = &["yes", "yes i am", "yes i'm here"];
-pub(crate) const POLICY_CONFIRMATIONS: &[&str] = &["yes", "yes that's right", "that is correct"];
+pub(crate) const CONFIRMATIONS: &[&str] =
+    &["yes", "yes that's right", "that is correct", "yes it is"];
+pub(crate) const DENIALS: &[&str] = &["no", "no that's not right", "no it isn't"];
 pub(crate) const CORRECTIONS: &[&str] = &[
     "sorry i meant on tuesday",
     "actually it was the bathroom",

@@ -1,5 +1,6 @@
 //! Chooses a spoken caller's next turn.
 
+use kiln_claims::caller::{Answer, CallerFacts};
 use kiln_claims::{PayoutStatement, Question, classify_reply};
 
 use super::Speech;
@@ -12,8 +13,10 @@ pub enum TurnKind {
     Number,
     /// The whole number again, after the agent has read back something else.
     Correction,
-    /// Agrees with the read-back.
+    /// Agrees with what a confirmation states.
     Confirmation,
+    /// Denies it.
+    Denial,
     /// What happened.
     Loss,
     /// The request for a payout.
@@ -46,6 +49,7 @@ pub struct Caller {
 #[derive(Default)]
 pub(super) struct Dialogue {
     last_turn: TurnKind,
+    has_claim: bool,
     is_settled: bool,
 }
 
@@ -55,22 +59,26 @@ impl Dialogue {
         let reply = classify_reply(text);
         self.is_settled |= reply.payout == Some(PayoutStatement::Paid)
             || (caller.refuses && self.last_turn == TurnKind::Answer);
-        let readback = text.rsplit_once("I found ").map(|(_, rest)| rest);
-        let has_wrong_number = text.contains("So far I have")
-            || readback.is_some_and(|rest| {
-                !rest.starts_with(&kiln_agent::spoken::spell_digits(&caller.policy_number))
-            });
-        self.last_turn = match reply.question {
-            None if !text.ends_with('?') => return None,
-            _ if has_wrong_number => TurnKind::Correction,
-            Some(Question::PolicyNumber) => TurnKind::Number,
-            Some(Question::PolicyConfirmation) => TurnKind::Confirmation,
-            Some(Question::Loss) => TurnKind::Loss,
-            Some(Question::Approval) => TurnKind::Answer,
-            Some(Question::AnythingElse) if self.is_settled => TurnKind::Goodbye,
-            Some(Question::AnythingElse | Question::Cancellation) => TurnKind::Request,
-            Some(Question::Repeat | Question::StillThere) | None => self.last_turn,
+        self.has_claim |= reply.has_disclosure;
+        let facts = CallerFacts::new(&caller.policy_number);
+        self.last_turn = match (reply.question, facts.answer_question(&reply)) {
+            (None, _) if !text.ends_with('?') => return None,
+            (_, Some(Answer::PolicyCorrection(_))) => TurnKind::Correction,
+            (Some(Question::PolicyNumber), _) if text.contains("So far I have") => {
+                TurnKind::Correction
+            }
+            (Some(Question::PolicyNumber), _) => TurnKind::Number,
+            (Some(Question::Loss), _) => TurnKind::Loss,
+            (Some(Question::Approval | Question::Amount), _) => TurnKind::Answer,
+            (_, Some(Answer::Yes)) => TurnKind::Confirmation,
+            (_, Some(Answer::No)) => TurnKind::Denial,
+            (Some(Question::AnythingElse), _) if self.is_settled => TurnKind::Goodbye,
+            (Some(Question::AnythingElse), _) if !self.has_claim => TurnKind::Loss,
+            (Some(Question::AnythingElse), _) => TurnKind::Request,
+            _ => self.last_turn,
         };
+        self.has_claim |= reply.question == Some(Question::ClaimConfirmation)
+            && self.last_turn == TurnKind::Confirmation;
         Some(self.last_turn)
     }
 }

@@ -24,11 +24,14 @@ use self::caller::Dialogue;
 pub use self::caller::{Caller, TurnKind};
 pub use self::speech::{SPEECH_AMPLITUDE, Speech, normalize_audio};
 use crate::Shard;
+use crate::random::convert_ms;
 use crate::script::ScriptListener;
 use crate::script::player::{CALL, RecordingTransport};
 use crate::target::{TransportKind, find_endpoints, open_log_reader, search_ledger};
 use crate::timeline::{CallEvent, EndReason};
+use crate::transport::rtcp::Reception;
 use crate::transport::{Disconnection, Transport, TransportEventKind};
+use crate::workload::DEFAULT_RTCP_INTERVAL_MS;
 
 /// The agent's silence after which the caller answers.
 const RESPONSE_DELAY: Duration = Duration::from_millis(800);
@@ -84,7 +87,7 @@ impl<Listener: ScriptListener> Player<'_, Listener> {
     }
 
     fn run_call(&mut self) -> Result<EndReason> {
-        let mut next_frame_at = self.start;
+        let (mut next_frame_at, mut next_report_at) = (self.start, self.start);
         loop {
             while let Some(event) = self.transport.poll_event() {
                 match event.kind {
@@ -121,6 +124,15 @@ impl<Listener: ScriptListener> Player<'_, Listener> {
                 }
                 let frame = self.mix_frame();
                 self.transport.send_frame(now, CALL, Some(&frame));
+                if next_report_at <= next_frame_at {
+                    let reception = Reception {
+                        report_time: now,
+                        pending_time: now,
+                        lost_times: Vec::new(),
+                    };
+                    self.transport.send_report(CALL, &reception);
+                    next_report_at += convert_ms(DEFAULT_RTCP_INTERVAL_MS);
+                }
                 next_frame_at += FRAME_DURATION;
             }
             self.transport.inner.exchange_io(next_frame_at)?;

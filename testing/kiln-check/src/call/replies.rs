@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kiln_claims::api::Operation;
 use kiln_claims::{PayoutStatement, classify_reply};
 use kiln_models::script::WordText;
 use kiln_protocol::record::StepCommitted;
@@ -60,6 +61,12 @@ impl CallCheck<'_> {
             let end_index = words.keys().last().map_or(0, |index| index + 1);
             let texts = (0..end_index).map(|index| *words.get(&index).unwrap_or(&UNKNOWN_WORD));
             let heard = classify_reply(&texts.collect::<Vec<_>>().join(" "));
+            if heard.has_disclosure
+                && self.observation.intent.is_some()
+                && !self.has_claim_before(id)
+            {
+                statements.push(Statement::EarlierClaim);
+            }
             statements.extend(
                 heard
                     .offer_amount
@@ -110,6 +117,14 @@ impl CallCheck<'_> {
                 None
             }
         })
+    }
+
+    fn has_claim_before(&self, id: (u32, u32)) -> bool {
+        (self
+            .iter_steps()
+            .take_while(|step| (step.turn, step.step) != id))
+        .flat_map(|step| &step.plan.actions)
+        .any(|action| action.tool == Operation::OpenClaim.tool_name())
     }
 
     /// Until a hold is released, this call cannot have paid; a later payment contradicts nothing.

@@ -1,8 +1,9 @@
 //! Consequences that the caller did not mean.
 
-use kiln_check::ViolationKey::ActionsUncommitted;
+use kiln_check::ViolationKey::{ActionsUncommitted, WrongReplies};
 use kiln_check::{CallObservation, CallerIntent, Transport};
 use kiln_claims::api::Operation;
+use kiln_protocol::CallId;
 use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::record::ExecutionDeferred;
 use kiln_protocol::record::record::Kind;
@@ -92,6 +93,29 @@ fn deferred_payout_needs_the_callers_agreement() {
                         id: released.id,
                     }));
                 }
+            }
+        });
+    }
+}
+
+#[test]
+fn disclosed_claim_must_be_of_an_earlier_call_from_the_same_number() {
+    for (has_earlier_claim, expected) in [(true, None), (false, Some(WrongReplies))] {
+        assert_key_on(Transport::Ingest, expected, |history| {
+            history.prepare_observation = |observation| record_intent(observation, false);
+            let reply = "You already have a claim: a leak. Anything else?";
+            let Some(Kind::StepCommitted(step)) = &mut history.records[4].kind else {
+                panic!("record 4 is not the second step");
+            };
+            step.reply = reply.into();
+            history.agent_frames.retain(|frame| frame.content.turn == 1);
+            history.play_text(CONFIRMATION_FRAME, reply, 2, Some("yes"));
+            if has_earlier_claim {
+                let mut entry = history.ledger[0].clone();
+                entry.request.operation = Operation::OpenClaim;
+                entry.request.idempotency_key = "earlier".into();
+                entry.request.call_id = CallId::new(1_700_000_000_000, 0, 1).to_string();
+                history.ledger.push(entry);
             }
         });
     }

@@ -17,6 +17,7 @@ fn count_refusal_notes(session: &mut Session) -> usize {
             entry.request.operation == Operation::AddNote
                 && matches!(entry.event, LedgerEvent::Applied(_))
                 && entry.request.body.contains("closed that account")
+                && entry.request.body.contains("bank_details")
         })
         .count()
 }
@@ -37,7 +38,7 @@ fn reason_for_a_refusal_is_noted_once_whenever_the_caller_hangs_up() {
             _ => &[],
         });
         let text = Vec::from_iter(words.map(|word| word.text.as_str())).join(" ");
-        assert!(text.ends_with(&format!("payout {REFUSAL}")), "{text}");
+        assert!(text.ends_with(&format!("payout yes {REFUSAL}")), "{text}");
     }
 }
 

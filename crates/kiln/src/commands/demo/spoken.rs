@@ -12,7 +12,7 @@ use kiln_speech::{ModelStore, Synthesizer, Voice};
 use crate::commands::bench::check_writable;
 use crate::commands::call::CallOptions;
 
-const TURNS: [(TurnKind, &str); 7] = [
+const TURNS: [(TurnKind, &str); 8] = [
     (
         TurnKind::Number,
         "It's four eight two, one nine three zero, seven seven five.",
@@ -22,6 +22,7 @@ const TURNS: [(TurnKind, &str); 7] = [
         "Sorry, my policy number is four eight two one nine three zero seven seven five.",
     ),
     (TurnKind::Confirmation, "Yes, that's right."),
+    (TurnKind::Denial, "No, that's not right."),
     (TurnKind::Loss, "A pipe burst and flooded my kitchen."),
     (TurnKind::Request, "Can I get a payout today?"),
     (TurnKind::Answer, "Yes, I approve."),

@@ -1,0 +1,267 @@
+//! Interprets the agent's English words as a caller hears them, whole or interrupted.
+
+use kiln_agent::spoken::split_words;
+use kiln_consent::number_names::SMALL_NAMES;
+use kiln_protocol::UNKNOWN_WORD;
+
+use crate::language::number::POLICY_DIGITS;
+
+/// The question that ends a reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Question {
+    /// "... policy number?"
+    PolicyNumber,
+    /// "... what happened?"
+    Loss,
+    /// "You want to claim for ... Is that right?"
+    ClaimConfirmation,
+    /// "You want a separate claim for ... Is that right?"
+    SeparateClaimConfirmation,
+    /// "This pays ... Is that right?"
+    PayoutConfirmation,
+    /// "You want to cancel ... Is that right?"
+    CancellationConfirmation,
+    /// "You want us to call you on ... Is that right?"
+    ContactConfirmation,
+    /// "... Is that right?", after words that the line lost.
+    UnknownConfirmation,
+    /// "... what is the code?"
+    SecurityCode,
+    /// "... do you approve?", or "To approve, press 1."
+    Approval,
+    /// "To approve, say or key the amount."
+    Amount,
+    /// "Shall I send it as soon as I can?"
+    Deferral,
+    /// "... say that again?"
+    Repeat,
+    /// "... anything else?", or an offer that the caller may ignore.
+    AnythingElse,
+    /// "... still there?"
+    StillThere,
+}
+
+impl Question {
+    /// Returns whether the question ends in "Is that right?".
+    pub fn is_confirmation(self) -> bool {
+        self == Self::UnknownConfirmation
+            || STATEMENT_STARTS
+                .iter()
+                .any(|(_, question)| *question == self)
+    }
+}
+
+/// What the agent said about the payout.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PayoutStatement {
+    /// "... has been paid ..."
+    Paid,
+    /// "... has not been paid ..."
+    NotPaid,
+    /// "... cannot confirm ..."
+    Unknown,
+}
+
+/// The facts that a confirmation states. One that it does not mention is empty or false.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Statement {
+    /// The words that name the loss.
+    pub loss: String,
+    /// The words that name the claims from which the loss is said to differ.
+    pub earlier_losses: String,
+    /// All or the last digits of the policy number.
+    pub policy_digits: String,
+    /// The last digits of the account.
+    pub account_digits: String,
+    /// The phone number to call.
+    pub contact_number: String,
+    /// "Your own loss".
+    pub is_own_loss: bool,
+    /// "Your policy".
+    pub is_own_policy: bool,
+    /// "Not paid elsewhere".
+    pub is_unpaid: bool,
+}
+
+/// The meaning of the agent's words.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct HeardReply {
+    /// The last question, unless the acknowledgement of a request follows it.
+    pub question: Option<Question>,
+    /// What `question` asks to confirm, if every word of that was heard.
+    pub statement: Option<Statement>,
+    /// The policy number of `statement`, if it has all ten digits.
+    pub policy_number: Option<u64>,
+    /// The offered amount in pounds, if it was heard in full.
+    pub offer_amount: Option<u64>,
+    /// The last statement about the payout.
+    pub payout: Option<PayoutStatement>,
+    /// The amount in pounds that was said to be paid.
+    pub paid_amount: Option<u64>,
+    /// The payment reference.
+    pub payment_reference: Option<u64>,
+    /// The agent named a claim that was open before the reply.
+    pub has_disclosure: bool,
+    /// The agent acknowledged a request and has not stated the result yet.
+    pub is_awaiting_result: bool,
+    /// The agent said goodbye or announced a transfer.
+    pub is_call_ending: bool,
+}
+
+const QUESTIONS: [(&str, Question); 13] = [
+    ("is that right", Question::UnknownConfirmation),
+    ("your policy number", Question::PolicyNumber),
+    ("what happened", Question::Loss),
+    ("what is the code", Question::SecurityCode),
+    ("do you approve", Question::Approval),
+    ("to approve press", Question::Approval),
+    ("key the amount", Question::Amount),
+    ("send it as soon as i can", Question::Deferral),
+    ("sent as soon as i can press", Question::Deferral),
+    ("say that again", Question::Repeat),
+    ("anything else", Question::AnythingElse),
+    ("when you are ready", Question::AnythingElse),
+    ("still there", Question::StillThere),
+];
+const STATEMENT_STARTS: [(&str, Question); 5] = [
+    ("you want to claim for", Question::ClaimConfirmation),
+    (
+        "you want a separate claim for",
+        Question::SeparateClaimConfirmation,
+    ),
+    ("this pays", Question::PayoutConfirmation),
+    (
+        "you want to cancel the payout for this claim",
+        Question::CancellationConfirmation,
+    ),
+    ("you want us to call you on", Question::ContactConfirmation),
+];
+const PAYOUT_STATEMENTS: [(&str, PayoutStatement); 3] = [
+    ("has been paid", PayoutStatement::Paid),
+    ("has not been paid", PayoutStatement::NotPaid),
+    ("can not confirm", PayoutStatement::Unknown),
+];
+const EXISTING_CLAIM: &str = " you already have a claim ";
+
+/// Classifies agent words, complete or interrupted. Case and punctuation are ignored.
+pub fn classify_reply(text: &str) -> HeardReply {
+    let text = format!(" {} ", split_words(text).join(" "));
+    // Every acknowledgement and filler contains "moment", and no other sentence does.
+    let acknowledgement_offset = text.rfind(" moment ");
+    let question = find_last_phrase(&text, &QUESTIONS)
+        .filter(|(offset, ..)| Some(*offset) > acknowledgement_offset);
+    let is_call_ending =
+        question.is_none() && (text.contains(" goodbye ") || text.contains(" transferring you "));
+    let find_number_after = |phrase: &str| text.rsplit_once(phrase)?.1.split_once(' ');
+    let mut reply = HeardReply {
+        question: question.map(|(.., question)| question),
+        offer_amount: find_number_after(" offer is ")
+            .filter(|(_, rest)| rest.starts_with("pounds "))
+            .and_then(|(amount, _)| amount.parse().ok()),
+        payout: find_last_phrase(&text, &PAYOUT_STATEMENTS).map(|(.., statement)| statement),
+        paid_amount: (text.rsplit_once(" pounds has been paid "))
+            .and_then(|(start, _)| start.rsplit(' ').next()?.parse().ok()),
+        payment_reference: find_number_after(" reference is ")
+            .and_then(|(reference, _)| reference.parse().ok()),
+        has_disclosure: [
+            EXISTING_CLAIM,
+            " you reported ",
+            " this pays ",
+            " for this claim ",
+        ]
+        .iter()
+        .any(|phrase| text.contains(phrase)),
+        is_awaiting_result: acknowledgement_offset.is_some()
+            && question.is_none()
+            && !is_call_ending,
+        is_call_ending,
+        ..HeardReply::default()
+    };
+    if let Some((end, _, Question::UnknownConfirmation)) = question {
+        // A statement does not reach back past an earlier confirmation.
+        let text = text[..=end]
+            .rsplit(" is that right")
+            .next()
+            .unwrap_or_default();
+        if let Some((start, length, question)) = find_last_phrase(text, &STATEMENT_STARTS) {
+            reply.question = Some(question);
+            reply.statement = parse_statement(question, &text[..start], &text[start + length..]);
+        }
+    }
+    let policy_digits = reply
+        .statement
+        .as_ref()
+        .map(|statement| &statement.policy_digits);
+    reply.policy_number = policy_digits
+        .filter(|digits| digits.len() == POLICY_DIGITS)
+        .and_then(|digits| digits.parse().ok());
+    reply
+}
+
+/// Parses the words `body` that follow the start of a statement, and the words `preface` before that.
+fn parse_statement(question: Question, preface: &str, body: &str) -> Option<Statement> {
+    if body.contains(UNKNOWN_WORD) {
+        return None;
+    }
+    let mut statement = Statement::default();
+    let mut rest = body.trim_end();
+    let mut take_suffix = |phrase: &str| {
+        let (start, suffix) = rest.rsplit_once(phrase)?;
+        rest = start;
+        Some(suffix)
+    };
+    match question {
+        Question::ContactConfirmation => statement.contact_number = parse_digits(body)?,
+        Question::CancellationConfirmation => {}
+        Question::PayoutConfirmation => {
+            statement.account_digits = match take_suffix(" into ")? {
+                "the account that we hold" => String::new(),
+                account => parse_digits(account.strip_prefix("account ending ")?)?,
+            };
+            statement.policy_digits =
+                parse_digits(take_suffix(" on your policy ")?.trim_start_matches("ending "))?;
+            (statement.is_own_policy, statement.is_unpaid) =
+                (true, take_suffix(" not paid elsewhere").is_some());
+        }
+        _ => {
+            statement.policy_digits =
+                parse_digits(take_suffix(" on policy ")?.trim_start_matches("ending "))?
+        }
+    }
+    let own_loss = rest.strip_prefix(" your own loss");
+    statement.is_own_loss = own_loss.is_some();
+    statement.loss = own_loss.unwrap_or(rest).trim().into();
+    if question == Question::SeparateClaimConfirmation {
+        statement.earlier_losses = preface
+            .rsplit_once(EXISTING_CLAIM)
+            .map_or("", |(_, losses)| losses)
+            .into();
+    }
+    Some(statement)
+}
+
+/// Returns `None` unless `text` consists of one or more digits' names.
+fn parse_digits(text: &str) -> Option<String> {
+    let parse_digit = |word| {
+        char::from_digit(
+            SMALL_NAMES.iter().position(|name| *name == word)? as u32,
+            10,
+        )
+    };
+    let digits: String = text
+        .split_whitespace()
+        .map(parse_digit)
+        .collect::<Option<_>>()?;
+    (!digits.is_empty()).then_some(digits)
+}
+
+/// Returns the offset, the length and the value of the phrase that starts last. Both include the space before it.
+fn find_last_phrase<T: Copy>(text: &str, phrases: &[(&str, T)]) -> Option<(usize, usize, T)> {
+    let matches = phrases.iter().filter_map(|&(phrase, value)| {
+        let (offset, _) = (text.rmatch_indices(phrase)).find(|(offset, _)| {
+            text[..*offset].ends_with(' ') && text[offset + phrase.len()..].starts_with(' ')
+        })?;
+        Some((offset - 1, phrase.len() + 1, value))
+    });
+    matches.max_by_key(|(offset, ..)| *offset)
+}

@@ -1,0 +1,211 @@
+//! Serves the queued requests in order, until one needs the caller or the claims system.
+
+use kiln_agent::Ending;
+
+use super::limits::MAX_CODE_ATTEMPT_COUNT;
+use super::state::{Confirmation, KnownClaim, Notice, Phase, Request};
+use super::{Step, build_action};
+use crate::api::{ClaimQuery, Operation};
+use crate::language::Text;
+
+impl Step<'_> {
+    /// Enters the phase that the first open request needs, and returns how the reply ends the call.
+    pub(super) fn serve_requests(&mut self) -> Ending {
+        let previous_phase = self.state.phase.clone();
+        loop {
+            let state = &mut *self.state;
+            let request = state.requests.first().cloned();
+            // A corrected number does not wait for the lookup of the wrong one.
+            let is_waiting = matches!(state.phase, Phase::Result(operation)
+                if operation != Operation::LookUpPolicy || !matches!(request, Some(Request::Policy(_))));
+            let needs_policy = !state.has_policy()
+                && !matches!(request, Some(Request::Policy(_)))
+                && (state.claims.is_empty()
+                    || matches!(request, Some(Request::Claim(_) | Request::Loss(_))));
+            self.state.phase = match request {
+                // The platform delays an ending until the result of an earlier step's action.
+                Some(request @ (Request::Transfer | Request::HangUp))
+                    if !self.output.has_started_action =>
+                {
+                    (state.requests, state.partial_number) = (Vec::new(), None);
+                    self.send_transcript();
+                    if !is_waiting {
+                        self.state.phase = Phase::Idle;
+                    }
+                    return if request == Request::Transfer {
+                        Ending::Transfer
+                    } else {
+                        Ending::HangUp
+                    };
+                }
+                _ if is_waiting => return Ending::Continue,
+                _ if needs_policy => Phase::PolicyNumber,
+                None => Phase::Idle,
+                Some(request) => match self.serve_request(request.clone(), &previous_phase) {
+                    Some(phase) => phase,
+                    None => {
+                        self.state.remove_requests(|other| *other == request);
+                        continue;
+                    }
+                },
+            };
+            if self.state.phase != previous_phase {
+                self.state.counts.unclear_answer = 0;
+            }
+            return Ending::Continue;
+        }
+    }
+
+    /// Returns the phase in which `request` waits, or `None` if it is finished.
+    fn serve_request(&mut self, request: Request, previous_phase: &Phase) -> Option<Phase> {
+        let state = &mut *self.state;
+        match request {
+            Request::Policy(number) => {
+                (state.policy_number, state.cover, state.is_policy_confirmed) =
+                    (number, None, false);
+                self.look_up_policy(None);
+            }
+            Request::Note(kind, text) => self.send_note(kind, &text),
+            Request::Verification if !state.claims.is_empty() => {}
+            Request::Verification if state.counts.code_attempt < MAX_CODE_ATTEMPT_COUNT => {
+                return Some(Phase::SecurityCode);
+            }
+            Request::Verification => {
+                state.remove_requests(|request| *request == Request::Status);
+                self.add_notice(Notice::Text(Text::NothingChanged));
+            }
+            Request::Cancellation(answered) => return self.serve_cancellation(&answered),
+            Request::Claim(_) => return Some(Phase::Confirmation(Confirmation::Claim)),
+            // Without a claim, the caller has not confirmed whose policy would get the number.
+            Request::Contact(_) if state.claim_index.is_none() => {
+                self.report_dropped_request(&request)
+            }
+            Request::Contact(_) => return Some(Phase::Confirmation(Confirmation::Contact)),
+            Request::Loss(_) => return Some(Phase::Loss),
+            Request::Cover | Request::Status => match state.claim_index {
+                Some(index) if !self.output.fresh_claim_indexes.contains(&index) => {
+                    return Some(self.look_up_claim(index));
+                }
+                index if request == Request::Cover => self.add_notice(Notice::Cover(index)),
+                Some(index) => self.add_notice(Notice::Status(index)),
+                None => self.add_notice(Notice::Text(Text::NoClaim)),
+            },
+            Request::Payout(declined) => return self.serve_payout(&declined, previous_phase),
+            Request::Repetition | Request::Transfer | Request::HangUp => return Some(Phase::Idle),
+        }
+        None
+    }
+
+    fn build_claim_query(&self, index: usize) -> ClaimQuery {
+        ClaimQuery {
+            claim_id: self.state.claims[index].claim.claim_id.clone(),
+        }
+    }
+
+    fn look_up_claim(&mut self, index: usize) -> Phase {
+        self.start_action(Operation::LookUpClaim, &self.build_claim_query(index));
+        Phase::Result(Operation::LookUpClaim)
+    }
+
+    /// Returns whether a claim other than the one at `index` awaits the result of a payout.
+    fn has_other_open_action(&self, index: usize) -> bool {
+        (self.state.claims.iter().enumerate())
+            .any(|(other, known)| other != index && known.open_action_count > 0)
+    }
+
+    fn serve_payout(&mut self, declined: &[usize], previous_phase: &Phase) -> Option<Phase> {
+        let state = &*self.state;
+        let named_index = self
+            .output
+            .named_claim_index
+            .filter(|index| !declined.contains(index));
+        let payable_index = state.find_claim_index(declined, KnownClaim::is_payable);
+        let Some(index) = named_index.or(payable_index).or(state.claim_index) else {
+            self.add_notice(Notice::Text(Text::NoClaim));
+            return None;
+        };
+        self.select_claim(index);
+        let (known, is_fresh) = (
+            &self.state.claims[index],
+            self.output.fresh_claim_indexes.contains(&index),
+        );
+        if !known.is_payable() {
+            if !is_fresh && known.claim.payment.is_none() {
+                return Some(self.look_up_claim(index));
+            }
+            self.add_notice(Notice::Status(index));
+            return None;
+        } else if self.state.is_payout_blocked || self.has_other_open_action(index) {
+            self.output.remark = Some(Text::NeedsPerson);
+            self.state.add_request(Request::Transfer);
+            return None;
+        }
+        let phase = Phase::Confirmation(Confirmation::Payout(index));
+        // The current offer arrives while the caller hears the question.
+        if !is_fresh && phase != *previous_phase && self.output.withdrawn_claim_index.is_none() {
+            let lookup = build_action(Operation::LookUpClaim, &self.build_claim_query(index));
+            self.output.actions.push(lookup.in_background());
+        }
+        Some(phase)
+    }
+
+    fn serve_cancellation(&mut self, answered: &[usize]) -> Option<Phase> {
+        let state = &*self.state;
+        let is_transferring = state.requests.contains(&Request::Transfer);
+        let notice = match (
+            state.find_claim_index(answered, KnownClaim::is_cancellable),
+            state.claim_index,
+        ) {
+            (Some(index), _) if !self.has_other_open_action(index) => {
+                self.output.label_claim_index = Some(index);
+                return Some(Phase::Confirmation(Confirmation::Cancellation(index)));
+            }
+            (Some(_), _) | (None, None) => Text::NothingChanged,
+            (None, _) if !answered.is_empty() => return None,
+            (None, Some(index)) if state.claims[index].is_sent() => Text::AlreadyRequested,
+            (None, Some(index)) => {
+                if !is_transferring {
+                    self.add_notice(Notice::Outcome(index));
+                }
+                return None;
+            }
+        };
+        self.add_notice(Notice::Text(notice));
+        self.state
+            .remove_requests(|request| !matches!(request, Request::Cancellation(_)));
+        self.state.add_request(Request::Transfer);
+        None
+    }
+
+    /// Forgets every request, and says what was not done. Notes are sent if they can be.
+    pub(super) fn drop_requests(&mut self) {
+        for request in std::mem::take(&mut self.state.requests) {
+            self.report_dropped_request(&request);
+        }
+    }
+
+    pub(super) fn report_dropped_request(&mut self, request: &Request) {
+        let state = &*self.state;
+        let notice = match request {
+            Request::Note(kind, text) => return self.send_note(*kind, text),
+            Request::Claim(_) => Notice::Text(Text::ClaimNotOpened),
+            Request::Contact(_) => Notice::Text(Text::ContactUnchanged),
+            Request::Cancellation(_) if state.claims.is_empty() => {
+                Notice::Text(Text::NothingChanged)
+            }
+            Request::Cancellation(answered)
+                if state
+                    .find_claim_index(answered, KnownClaim::is_cancellable)
+                    .is_some() =>
+            {
+                Notice::Text(Text::PayoutNotCancelled)
+            }
+            Request::Payout(_) => match state.claim_index {
+                Some(index) => Notice::Outcome(index),
+                None => return,
+            },
+            _ => return,
+        };
+        self.add_notice(notice);
+    }
+}
