@@ -37,8 +37,8 @@ SETTLE_TIMEOUT_S = 90
 class Scenario:
     seed: int
     fault_mix: str = "basic"
-    duration_s: int = 75
-    caller_count: int = 36
+    duration_s: int = 110
+    caller_count: int = 45
     # Concurrent calls from `kiln bench`. They add load and are not recorded.
     background_call_count: int = 0
     # The extra callers stay for the whole run.
