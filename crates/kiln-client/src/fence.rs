@@ -38,7 +38,11 @@ impl Fence {
     /// Flags `frame` if it has a key, a gap, a hold or a sound that may stop the agent's audio.
     #[inline]
     pub fn record_caller_frame(&mut self, frame: &CallerFrame) {
+        let received_at = Timestamp::from_micros(frame.client_clock_us);
         let Some(thresholds) = self.thresholds else {
+            // The controller may grant the long fence before it has received this frame.
+            self.start_flagged_at = self.start_flagged_at.max(received_at);
+            self.continuation_flagged_at = self.continuation_flagged_at.max(received_at);
             return;
         };
         let level = match frame.keypad != 0 || frame.has_flag(CallerFrame::ON_HOLD) {
@@ -47,7 +51,6 @@ impl Fence {
         };
         // A loss may hide the start of her speech, but stops no audio that is playing.
         let has_loss = frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
-        let received_at = Timestamp::from_micros(frame.client_clock_us);
         if has_loss || level >= thresholds.start_level {
             self.start_flagged_at = self.start_flagged_at.max(received_at);
         }
