@@ -380,7 +380,7 @@ components:
         unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
     Action:
       type: object
-      required: [id, call_id, call_started_at, tool, arguments, idempotency_key, state, result, committed_ms, released_ms, finished_ms, evidence, park_reason, audit, caller, labels, is_sent, related_events, obstacle, needs_audio_review, is_batch_eligible]
+      required: [id, call_id, call_started_at, tool, arguments, idempotency_key, state, result, committed_ms, released_ms, finished_ms, evidence, park_reason, audit, caller, labels, is_sent, related_events, obstacle, needs_audio_review, is_batch_eligible, is_deferred]
       properties:
         id: { type: string, description: CALL-TURN-STEP-INDEX }
         call_id: { $ref: "#/components/schemas/CallId" }
@@ -395,6 +395,7 @@ components:
         obstacle: { type: [string, "null"], description: Why an operator cannot execute it }
         needs_audio_review: { type: boolean, description: The evidence has a defect besides the caller's hang-up }
         is_batch_eligible: { type: boolean, description: The only defect is that the caller hung up in the hold over ten minutes ago }
+        is_deferred: { type: boolean, description: The caller confirmed that the executor may send it after the call }
         related_events:
           description: What happened to the other actions with the business key of a parked action
           type: array
@@ -410,14 +411,14 @@ components:
         committed_ms: { type: integer }
         released_ms: { type: [integer, "null"] }
         finished_ms: { type: [integer, "null"] }
-        park_reason: { enum: [hold_incomplete, not_reapproved, outcome_unknown, null] }
+        park_reason: { enum: [hold_incomplete, release_not_stored, not_reapproved, outcome_unknown, null] }
         evidence:
           description: Present for an action that needs consent
           type: [object, "null"]
           required: [verdict, defect, is_agent_judged, offers, approval, speech_in_hold, transcript]
           properties:
             verdict: { enum: [unanswered, refused, other, unclear, holding, ended, approved] }
-            defect: { enum: [early_answer, other_audio, echo, untranscribed_speech, missing_audio, null] }
+            defect: { enum: [early_answer, other_audio, echo, untranscribed_speech, missing_audio, unheard_terms, other_voice, missing_amount, null] }
             is_agent_judged: { type: boolean, description: The agent asked in its own words and set `needs_hold` }
             transcript:
               description: Everything from the first request to the end of the call

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use kiln_archive::MAX_WRITE_DURATION;
 use kiln_consent::sequence::{
-    Obstacle, check_append, find_effective_release, get_known_length, is_same_action,
+    Obstacle, check_append, find_effective_release, get_known_length, is_retracted, is_same_action,
 };
 use kiln_protocol::CallId;
 use kiln_protocol::record::{Record, record::Kind};
@@ -50,7 +50,7 @@ pub enum AuditEvent {
     Succeeded,
     /// The external system refused the request.
     Rejected,
-    /// The operator's decision came too late or was not allowed.
+    /// The operator's decision came too late or was not allowed, or the executor retracted its release.
     NoEffect,
 }
 
@@ -164,8 +164,8 @@ impl ActionDetail {
     fn apply_sequence(&mut self, entries: &[Entry]) {
         self.sequence_length = entries.len() as u32;
         self.release.known_length = get_known_length(entries, &self.release);
-        entries
-            .iter()
+        (entries.iter())
+            .filter(|entry| entry.execution_id.is_none() || !is_retracted(entries, entry))
             .for_each(|entry| self.add_sequence_entry(entry));
         if self.state != ActionState::Parked {
             return;

@@ -3,13 +3,13 @@
 //! The sequence is not enough. A refusal is logged before it is stored there, one that a hang-up cuts
 //! off, or that precedes the offer, is never stored, and a call whose agent judges approvals itself writes no sequence.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
 use kiln_archive::{CallSummary, Manifest, hash_policy};
 use kiln_consent::sequence::Obstacle;
-use kiln_log::{CallLog, LiveCalls};
+use kiln_log::{CallLog, LiveCall, LiveCalls};
 use kiln_protocol::CallId;
 use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::record::CloseReason;
@@ -29,8 +29,24 @@ pub(crate) const MAX_START_LEAD_MS: u64 = 2 * 3_600_000;
 /// The live calls, and an index that held every archived call from some id on when they were listed.
 /// Searching it takes no lock that is held across archive requests, so request threads can share it.
 pub(crate) struct CallSnapshot {
-    live: Arc<LiveCalls>,
+    pub live: Arc<LiveCalls>,
+    /// The indexes in `live.calls`, by the key of each term.
+    live_indexes: HashMap<String, Vec<usize>>,
     index_generation: i64,
+}
+
+impl CallSnapshot {
+    fn iter_live_calls(&self, term: Term) -> impl Iterator<Item = &LiveCall> {
+        let indexes = self.live_indexes.get(&term.build_key());
+        (indexes.into_iter().flatten()).map(|&index| &self.live.calls[index])
+    }
+
+    /// Returns whether the log of `call_id` was open.
+    pub fn is_in_progress(&self, call_id: CallId) -> bool {
+        let calls = &self.live.calls;
+        (calls.binary_search_by_key(&call_id, |call| call.call_id))
+            .is_ok_and(|index| !calls[index].is_closed)
+    }
 }
 
 /// What other calls mean for the execution of an action.
@@ -50,10 +66,26 @@ impl Admin {
         let index_generation = self.index.cover_calls(list_search_ids(first_id))?;
         self.index
             .cover_announced_calls(list_search_ids(first_id).start.unix_ms())?;
+        let mut live_indexes = HashMap::<_, Vec<_>>::new();
+        for (index, call) in live.calls.iter().enumerate() {
+            for term in list_terms(&call.summary, false) {
+                live_indexes
+                    .entry(term.build_key())
+                    .or_default()
+                    .push(index);
+            }
+        }
         Ok(CallSnapshot {
             live,
+            live_indexes,
             index_generation,
         })
+    }
+
+    /// Like [`Self::take_call_snapshot`], but has every call that began before this moment.
+    pub(crate) fn take_uncached_snapshot(&self, first_id: CallId) -> Result<CallSnapshot, Error> {
+        *self.live_calls.lock() = None;
+        self.take_call_snapshot(first_id)
     }
 
     /// Returns the gravest finding about `action`.
@@ -81,14 +113,7 @@ impl Admin {
                 return Ok(Some(LaterFinding::Forbidden(call_id, Obstacle::Refused)));
             }
         }
-        for (call_id, problem) in self.index.list_problems(list_search_ids(action.call_id))? {
-            // A call that could never be indexed may be anyone's.
-            let is_unknown = self.index.get_erasure_states(&[call_id])? == [None]
-                && !self.restore_guard.is_erased(call_id);
-            if is_unknown || (action.needs_external_deduplication() && call_id >= action.call_id) {
-                damaged_objects.push(problem);
-            }
-        }
+        damaged_objects.extend(self.list_hiding_problems(action)?);
         let groups = &snapshot.live.unavailable_groups;
         let cause = if let Some(log) = logs.iter().find(|log| !log.is_closed) {
             format!("call {} is in progress; repeat this after it", log.call_id)
@@ -102,6 +127,39 @@ impl Admin {
             return Ok((!call_ids.is_empty()).then_some(LaterFinding::NeedsReview(call_ids)));
         };
         Ok(Some(LaterFinding::Uncertain(cause)))
+    }
+
+    /// Describes each damaged object that may hide a call about `action`.
+    pub(crate) fn list_hiding_problems(&self, action: &ActionDetail) -> Result<Vec<String>, Error> {
+        let mut problems = Vec::new();
+        for (call_id, problem) in self.index.list_problems(list_search_ids(action.call_id))? {
+            // A call that could never be indexed may be anyone's.
+            let is_unknown = self.index.get_erasure_states(&[call_id])? == [None]
+                && !self.restore_guard.is_erased(call_id);
+            if is_unknown || (action.needs_external_deduplication() && call_id >= action.call_id) {
+                problems.push(problem);
+            }
+        }
+        Ok(problems)
+    }
+
+    /// Returns the later calls on the action's policy that have no label with `excluded_key`.
+    pub(crate) fn find_policy_calls(
+        &self,
+        action: &ActionDetail,
+        excluded_key: Option<&String>,
+        snapshot: &CallSnapshot,
+    ) -> Result<BTreeSet<CallId>, Error> {
+        let mut call_ids = BTreeSet::new();
+        if let Some(policy) = action.labels.get(POLICY_LABEL) {
+            for term in [
+                Term::Label(POLICY_LABEL, LabelValue(policy)),
+                Term::PolicyHash(hash_policy(policy)),
+            ] {
+                call_ids.extend(self.find_later_calls(action, &[term], excluded_key, snapshot)?);
+            }
+        }
+        Ok(call_ids)
     }
 
     /// A call without a transcript counts too: a hang-up or a fault can leave speech untranscribed.
@@ -127,17 +185,7 @@ impl Admin {
             }
         }
         // The caller may have used another telephone.
-        let Some(policy) = action.labels.get(POLICY_LABEL) else {
-            return Ok(call_ids);
-        };
-        let mut calls = BTreeSet::new();
-        for term in [
-            Term::Label(POLICY_LABEL, LabelValue(policy)),
-            Term::PolicyHash(hash_policy(policy)),
-        ] {
-            calls.extend(self.find_later_calls(action, &[term], snapshot)?);
-        }
-        for call_id in calls {
+        for call_id in self.find_policy_calls(action, None, snapshot)? {
             if logs.iter().all(|log| log.call_id != call_id) {
                 let result = self.concerns_only_another_subject(call_id, action);
                 if Error::collect_damage(result, &mut Vec::new())? != Some(true) {
@@ -176,11 +224,12 @@ impl Admin {
             && list_actions(call_id, &records).iter().any(is_approved))
     }
 
-    /// Returns the other calls that have all `terms` and may have ended after the action's request.
+    /// Returns the other calls that have all `terms`, no label with `excluded_key`, and may have ended after the action's request.
     fn find_later_calls(
         &self,
         action: &ActionDetail,
         terms: &[Term],
+        excluded_key: Option<&String>,
         snapshot: &CallSnapshot,
     ) -> Result<BTreeSet<CallId>, Error> {
         let archived_calls =
@@ -188,13 +237,18 @@ impl Admin {
         if self.index.get_generation()? != snapshot.index_generation {
             return Err(std::io::Error::other("the search index is being rebuilt; retry").into());
         }
-        let live_calls = snapshot.live.calls.iter().filter(|call| {
+        let is_included =
+            |labels: &BTreeMap<_, _>| excluded_key.is_none_or(|key| !labels.contains_key(key));
+        let live_calls = snapshot.iter_live_calls(terms[0]).filter(|call| {
             let has_term = |term| list_terms(&call.summary, false).any(|other| other == term);
-            terms.iter().copied().all(has_term)
+            is_included(&call.summary.labels) && terms.iter().copied().all(has_term)
         });
         let mut call_ids = BTreeSet::from_iter(live_calls.map(|call| call.call_id));
         for call in archived_calls {
-            if self.may_have_ended_later(&call, action)? {
+            if call.id != action.call_id
+                && is_included(&call.labels)
+                && self.may_have_ended_later(&call, action)?
+            {
                 call_ids.insert(call.id);
             }
         }
@@ -222,14 +276,14 @@ impl Admin {
     }
 
     /// Returns the later calls that have the action's caller or subject.
-    fn find_related_calls(
+    pub(crate) fn find_related_calls(
         &self,
         action: &ActionDetail,
         snapshot: &CallSnapshot,
     ) -> Result<BTreeSet<CallId>, Error> {
         let mut call_ids = BTreeSet::new();
         for terms in list_searches(action, &get_indexed_labels(&action.labels)) {
-            call_ids.extend(self.find_later_calls(action, &terms, snapshot)?);
+            call_ids.extend(self.find_later_calls(action, &terms, None, snapshot)?);
         }
         Ok(call_ids)
     }
@@ -417,6 +471,12 @@ fn is_approved(action: &ActionDetail) -> bool {
 /// Returns the ids of the calls that may have ended after `call_id` began.
 fn list_search_ids(call_id: CallId) -> Range<CallId> {
     build_id_bound(call_id.unix_ms().saturating_sub(MAX_START_LEAD_MS))..list_all_ids().end
+}
+
+/// Returns the key of the label that names the action's subject, such as `claim`, if the index can find other calls by it.
+pub(crate) fn find_subject_key(action: &ActionDetail) -> Option<String> {
+    (get_indexed_labels(&action.labels).into_iter())
+        .find_map(|(key, value)| (value == action.release.business_key).then_some(key))
 }
 
 fn get_indexed_labels(labels: &BTreeMap<String, String>) -> BTreeMap<String, String> {

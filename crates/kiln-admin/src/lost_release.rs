@@ -45,9 +45,11 @@ impl Admin {
             entry: Entry {
                 kind: EntryKind::Dismissal.into(),
                 operator: Some(resolution.build_operator()),
+                execution_id: None,
                 ..release.clone()
             },
             known_length: entries.len() as u32,
+            is_deferred: None,
         };
         if let Ok(Admission::Stored(index)) =
             check_append(&archive.append_to_sequence(&append)?, &append)

@@ -12,7 +12,7 @@ use kiln_protocol::CallId;
 use kiln_protocol::dialogue::AgentId;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::sequence::{EntryKind, Operator};
-use kiln_protocol::worker::{Request, ToolRequest, ToolStatus, request};
+use kiln_protocol::worker::{Request, ToolRequest, ToolResponse, ToolStatus, request};
 use serde::{Deserialize, Serialize};
 
 use crate::detail::{ActionDetail, ActionState, decode_records};
@@ -108,10 +108,8 @@ impl Admin {
         {
             action = self.read_parked_action(action_id)?;
         }
-        // A cached listing could omit a call that has just begun.
-        *self.live_calls.lock() = None;
         let snapshot = (resolution.decision == Decision::Execute && action.needs_consent())
-            .then(|| self.take_call_snapshot(action.call_id))
+            .then(|| self.take_uncached_snapshot(action.call_id))
             .transpose()?;
         self.apply_resolution(action, resolution, snapshot.as_ref(), tools)
     }
@@ -196,14 +194,7 @@ impl Admin {
         tools: &dyn ToolRunner,
         role: Role,
     ) -> Result<BatchReport, Error> {
-        let resolution = Resolution {
-            decision: Decision::Execute,
-            operator: batch.operator,
-            note: batch.note,
-            is_verified_unapplied: false,
-            has_reviewed_audio: false,
-            reviewed_call_ids: Vec::new(),
-        };
+        let resolution = Resolution::for_execution(batch.operator, batch.note);
         resolution.validate()?;
         self.reapply_decisions()?;
         let list = self.list_parked_actions(&ActionQuery {
@@ -281,7 +272,7 @@ impl Admin {
     }
 
     /// Also takes the call off the list of unresolved calls if none of its actions waits.
-    fn read_parked_action(&self, action_id: &str) -> Result<ActionDetail, Error> {
+    pub(crate) fn read_parked_action(&self, action_id: &str) -> Result<ActionDetail, Error> {
         let call_id = action_id
             .split_once('-')
             .and_then(|(call_id, _)| call_id.parse().ok());
@@ -321,26 +312,40 @@ impl Admin {
         let agent = self.read_agent(action)?;
         // A stored release makes the action count as sent.
         let send_request = tools.connect(&agent)?;
-        let is_new_release = self.append_entry(action, resolution, EntryKind::Release, None)?;
-        if !is_new_release {
+        let is_first = self.store_release(action, resolution)? && !action.is_sent;
+        let response = send_request(build_request(
+            action.call_id,
+            agent,
+            action.build_tool_request(),
+        ));
+        self.store_response(action, resolution, response, is_first)
+    }
+
+    /// Stores a release of `action`, or else a resend. Returns whether it is a release.
+    pub(crate) fn store_release(
+        &self,
+        action: &ActionDetail,
+        resolution: &Resolution,
+    ) -> Result<bool, Error> {
+        let is_new = self.append_entry(action, resolution, EntryKind::Release, None)?;
+        if !is_new {
             self.append_entry(action, resolution, EntryKind::Resend, None)?;
         }
-        let response = send_request(Request {
-            call_id: action.call_id,
-            agent: Some(agent),
-            kind: Some(request::Kind::Tool(ToolRequest {
-                tool: action.tool.clone(),
-                arguments: action.arguments.clone(),
-                idempotency_key: action.idempotency_key.clone(),
-                ..Default::default()
-            })),
-            ..Default::default()
-        });
+        Ok(is_new)
+    }
+
+    /// Stores the outcome in `response`, if it has one. `is_first` means that no other request can have
+    /// been sent. Returns whether the request may still be in flight.
+    pub(crate) fn store_response(
+        &self,
+        action: &ActionDetail,
+        resolution: &Resolution,
+        response: ToolResponse,
+        is_first: bool,
+    ) -> Result<bool, Error> {
         let kind = match response.status() {
             ToolStatus::Succeeded => EntryKind::Success,
-            ToolStatus::Rejected
-                if response.is_attempt_only() && (action.is_sent || !is_new_release) =>
-            {
+            ToolStatus::Rejected if response.is_attempt_only() && !is_first => {
                 return Ok(false);
             }
             ToolStatus::Rejected => EntryKind::Rejection,
@@ -352,7 +357,7 @@ impl Admin {
     }
 
     /// Returns the agent of the action's call, in the version that planned the action.
-    fn read_agent(&self, action: &ActionDetail) -> Result<AgentId, Error> {
+    pub(crate) fn read_agent(&self, action: &ActionDetail) -> Result<AgentId, Error> {
         let mut agent = AgentId {
             name: kiln_protocol::DEFAULT_AGENT.into(),
             version: 0,
@@ -428,7 +433,7 @@ impl Admin {
     }
 
     /// Appends the operator's entry. Returns `false` if the action has another entry of `kind`.
-    fn append_entry(
+    pub(crate) fn append_entry(
         &self,
         action: &ActionDetail,
         resolution: &Resolution,
@@ -459,7 +464,39 @@ impl Admin {
     }
 }
 
+pub(crate) fn build_request(call_id: CallId, agent: AgentId, request: ToolRequest) -> Request {
+    Request {
+        call_id,
+        agent: Some(agent),
+        kind: Some(request::Kind::Tool(request)),
+        ..Default::default()
+    }
+}
+
+impl ActionDetail {
+    pub(crate) fn build_tool_request(&self) -> ToolRequest {
+        ToolRequest {
+            tool: self.tool.clone(),
+            arguments: self.arguments.clone(),
+            idempotency_key: self.idempotency_key.clone(),
+            ..Default::default()
+        }
+    }
+}
+
 impl Resolution {
+    /// Builds a decision to execute that rests on no review.
+    pub(crate) fn for_execution(operator: String, note: String) -> Self {
+        Self {
+            decision: Decision::Execute,
+            operator,
+            note,
+            is_verified_unapplied: false,
+            has_reviewed_audio: false,
+            reviewed_call_ids: Vec::new(),
+        }
+    }
+
     pub(crate) fn build_operator(&self) -> Operator {
         Operator {
             name: self.operator.clone(),

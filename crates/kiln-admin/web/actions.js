@@ -164,6 +164,7 @@ function listEvidenceRows(action) {
     ]),
     ["Answer", evidence.approval],
     ...evidence.speech_in_hold.map((text) => ["Said later", text]),
+    ["Deferred", action.is_deferred && "The caller asked for it to be sent as soon as possible."],
     ["Hold", releasedMs !== null && `released at ${formatOffset(releasedMs)}`],
     ["Since the offer", action.park_reason && evidence.transcript.map(createLine)],
   ];

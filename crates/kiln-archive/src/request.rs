@@ -62,9 +62,12 @@ impl Archive {
                 }
                 Ok(Response::ManifestExists(exists))
             }
-            Request::AppendToSequence(append, known_entries) => self
-                .append_after_entries(&append, known_entries)
-                .map(Response::Sequence),
+            Request::AppendToSequence(append, known_entries) => {
+                if append.is_deferred() {
+                    self.add_deferred_call(append.entry.call_id)?;
+                }
+                (self.append_after_entries(&append, known_entries)).map(Response::Sequence)
+            }
             Request::ReadFrames { parts, frames } => {
                 self.read_recording(&parts, frames).map(Response::Frames)
             }

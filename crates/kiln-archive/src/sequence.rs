@@ -20,6 +20,9 @@ pub(crate) const SEQUENCES: &str = "sequences";
 /// Sorts before [`SEQUENCES`], so a backup in key order has the original of each copy.
 pub(crate) const ENTRY_COPIES: &str = "copies";
 
+/// Has an empty document for each call whose action waits for the executor.
+const DEFERRED_CALLS: &str = "deferred";
+
 /// The write time of each index, by the archive's clock.
 type WriteTimes = BTreeMap<usize, u64>;
 
@@ -113,6 +116,24 @@ impl Archive {
         }
         (known_entries.iter_mut()).for_each(|entry| entry.age_ms = None);
         Ok(known_entries)
+    }
+
+    /// Lists `call_id` for the executor, which decides by the call's log.
+    pub fn add_deferred_call(&self, call_id: CallId) -> Result<(), Error> {
+        self.replace_document(DEFERRED_CALLS, &call_id.to_string(), "{}".into())
+    }
+
+    /// Returns the calls that [`Self::add_deferred_call`] has listed, in ascending order.
+    pub fn list_deferred_calls(&self) -> Result<Vec<CallId>, Error> {
+        let names = self.list_documents(DEFERRED_CALLS)?;
+        let mut call_ids = Vec::from_iter(names.iter().filter_map(|name| name.parse().ok()));
+        call_ids.sort_unstable();
+        Ok(call_ids)
+    }
+
+    /// Takes `call_id` off that list.
+    pub fn remove_deferred_call(&self, call_id: CallId) -> Result<(), Error> {
+        self.delete_document(DEFERRED_CALLS, &call_id.to_string())
     }
 
     /// Rewrites the entries that `redact` changes. It must keep all that [`check_append`] reads.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiln_consent::build_notification_key;
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
 use kiln_protocol::record::{RetryDeferred, record::Kind};
 use kiln_protocol::worker::{ToolResponse, ToolStatus};
@@ -153,9 +154,9 @@ impl Actions {
             .iter_mut()
             .filter(|pending| pending.execution.is_none())
         {
-            if pending.origin == Origin::Notification && pending.action.business_key.is_none() {
-                let build_key = || format!("{}-notice", pending.id.format_with_call(self.call_id));
-                pending.action.idempotency_key.get_or_insert_with(build_key);
+            if pending.origin == Origin::Notification {
+                let key = build_notification_key(&pending.action, self.call_id, pending.id);
+                pending.action.idempotency_key = Some(key);
             }
             let authorized = match proof {
                 Durable::Step(step) if pending.origin == Origin::Plan => {

@@ -111,8 +111,6 @@ pub enum Output {
         append: Box<Append>,
         /// The number of earlier attempts. Use another zone for each.
         attempt: u32,
-        /// A redial may have overtaken this release or its probe. Store the unstored refusals of all calls first.
-        is_late: bool,
     },
     /// Raise a speculative request to committed priority.
     Promote(RequestId),

@@ -59,8 +59,6 @@ pub(crate) struct History {
     /// A plan has set `accepts_last_words`.
     pub accepts_last_words: bool,
     /// That of the agent's last plan.
-    pub pauses_release: bool,
-    /// Likewise.
     pub needs_closing_step: bool,
     pub reprompt_delay_ms: Option<u32>,
     /// The unfinished actions, and those with unreported results, that the caller does not wait for.
@@ -340,7 +338,6 @@ impl History {
         }
         if commit.consent.is_none() || plan.consent.is_some() {
             self.closing_actions.clone_from(&plan.closing_actions);
-            self.pauses_release = plan.pauses_release();
             self.needs_closing_step = plan.needs_closing_step();
         }
         self.accepts_last_words |= plan.accepts_last_words();
@@ -350,16 +347,6 @@ impl History {
                 .all(|result| result.id != *id || result.status() == ActionStatus::Delayed)
         });
         self.background_ids.extend(find_unspoken_request(commit));
-        if (plan.consent.as_ref())
-            .is_some_and(|request| request.is_refused() && request.is_unconfirmed())
-        {
-            (self.background_ids).extend(
-                commit
-                    .iter_actions()
-                    .nth(plan.actions.len())
-                    .map(|(id, _)| id),
-            );
-        }
         let actions = commit.iter_actions().take(plan.actions.len());
         self.background_ids.extend(
             actions

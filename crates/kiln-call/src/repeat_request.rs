@@ -118,7 +118,7 @@ impl RepeatRequests {
 /// Returns whether the reply to an action's result, which knows of no gap, will follow that of `step`.
 fn is_answered_by_result(step: &StepCommitted) -> bool {
     match (&step.plan.consent, step.consent) {
-        (Some(request), _) => request.is_refused() && !request.is_unconfirmed(),
+        (Some(request), _) => request.is_refused(),
         (None, Some(template)) => template.kind() == ConsentStepKind::Acknowledgement,
         (None, None) => (step.plan.actions.iter()).any(|action| !action.is_background()),
     }

@@ -81,10 +81,10 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
         return Verdict::Approved;
     } else if has_class(PhraseClass::Refusal) {
         return Verdict::Refused;
-    } else if evidence.is_hold_complete {
-        return Verdict::Approved;
     } else if has_class(PhraseClass::Other) {
         return Verdict::Other;
+    } else if evidence.is_hold_complete {
+        return decide_after_hold(evidence);
     }
     let Some(answer) = turns.first() else {
         return Verdict::Unanswered;
@@ -132,6 +132,25 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
         Verdict::Approved
     } else {
         Verdict::Holding { end_frame }
+    }
+}
+
+/// Until the release is stored or the call has ended, words still withdraw. A loss voids only an approval that an operator judges.
+fn decide_after_hold(evidence: &Evidence) -> Verdict {
+    let is_defect = |cause: &MissingCause| {
+        !evidence.is_deferral()
+            || matches!(cause, MissingCause::Platform | MissingCause::Untranscribed)
+    };
+    if evidence.turns.iter().any(|turn| turn.has_unknown_word) {
+        Verdict::Other
+    } else if !evidence.is_line_closed {
+        Verdict::Approved
+    } else if evidence.has_failed_source
+        || evidence.missing.iter().any(|(cause, _)| is_defect(cause))
+    {
+        Verdict::Unclear(Defect::MissingAudio)
+    } else {
+        Verdict::Ended
     }
 }
 
@@ -300,6 +319,7 @@ pub fn can_omit_terms(evidence: &Evidence) -> bool {
     let has_ignored_key = request.invites_key
         && (evidence.turns.first()).is_some_and(|answer| answer.keys.is_empty());
     has_approved_terms
+        && !request.is_deferral
         && !has_ignored_key
         && exceeds_loss_limit(losses, MAX_LOST_FRAMES)
         && !(evidence.missing.iter())

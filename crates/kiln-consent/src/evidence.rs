@@ -62,6 +62,8 @@ pub(crate) struct Request {
     pub question_words: Vec<String>,
     pub invites_key: bool,
     pub asks_amount: bool,
+    /// It asks whether to send an approved action later.
+    pub is_deferral: bool,
     pub announcement_end_frame: Option<u32>,
 }
 
@@ -208,6 +210,11 @@ impl Evidence {
             && (self.request.as_ref()).is_some_and(|request| request.asks_amount)
     }
 
+    /// Returns whether the last request asks whether to send the action later.
+    pub fn is_deferral(&self) -> bool {
+        (self.request.as_ref()).is_some_and(|request| request.is_deferral)
+    }
+
     /// Returns whether a key has followed the last request to confirm the hold's silence.
     pub fn is_key_request_answered_by_key(&self) -> bool {
         (self.key_request_turn_count)
@@ -262,8 +269,9 @@ impl Evidence {
             (Some(Kind::LegStarted(_) | Kind::OwnerChanged(_) | Kind::LateFrames(_)), _) => {
                 self.missing.push((MissingCause::Platform, frame..frame))
             }
-            (Some(Kind::HoldCompleted(completed)), _) => {
-                self.is_hold_complete |= completed.id == self.id
+            (Some(Kind::HoldCompleted(completed)), _) if completed.id == self.id => {
+                self.is_hold_complete = true;
+                self.missing.clear();
             }
             (Some(Kind::ActionReleased(released)), _) => self.is_released |= released.id == self.id,
             (Some(Kind::LineClosed(closed)), _) => {
@@ -313,10 +321,11 @@ impl Evidence {
                     question_words: split_words(&words[question_index..].join(" ")),
                     invites_key: consent.invites_key,
                     asks_amount: consent.asks_amount(),
+                    is_deferral: consent.is_deferral(),
                     ..Default::default()
                 };
                 self.turns.clear();
-                self.arrival_frame = None;
+                (self.arrival_frame, self.is_hold_complete) = (None, false);
                 (self.is_turn_open, self.is_answer_echo) = (false, false);
                 self.missing.clear();
                 self.has_failed_source = false;

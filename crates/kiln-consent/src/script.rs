@@ -59,6 +59,16 @@ define_templates! {
     Acknowledgement = "acknowledgement", "One moment, please.";
     /// Precedes a request that is repeated after its announcement.
     Interrupted = "interrupted", "That's not done yet.";
+    /// Says that the release could not be stored in time.
+    DeferralTerms = "deferral_terms", "I cannot send that just now.";
+    /// Follows it, and asks whether the executor may send the action after the call.
+    DeferralQuestion = "deferral_question", "Shall I send it as soon as I can?";
+    /// Replaces that question on a line that loses audio. It must invite key 1.
+    DeferralKeyQuestion = "deferral_key_question", "To have it sent as soon as I can, press 1.";
+    /// Answers a yes to it. The call then ends.
+    Deferred = "deferred", "It will be sent as soon as possible. Goodbye.";
+    /// Answers a courtesy after that.
+    Farewell = "farewell", "Goodbye.";
     /// The tool applied the action.
     Succeeded = "succeeded", "That is done.";
     /// The tool definitely did not apply the action.
@@ -117,6 +127,7 @@ pub struct Script {
     arguments: Value,
     grammar: Grammar,
     amount: Option<String>,
+    can_defer: bool,
 }
 
 impl Script {
@@ -162,6 +173,7 @@ impl Script {
             arguments,
             grammar,
             amount: None,
+            can_defer: can_say(Template::DeferralQuestion),
         };
         let terms = split_words(&script.render(Template::Terms));
         script.amount = (find_field(&script.arguments, "amount").as_deref())
@@ -174,6 +186,11 @@ impl Script {
     /// Returns the number that the caller can be asked to repeat: the argument `amount`, if the terms say it.
     pub fn get_amount(&self) -> Option<&str> {
         self.amount.as_deref()
+    }
+
+    /// Returns whether the caller can be asked whether to send the action later.
+    pub fn can_defer(&self) -> bool {
+        self.can_defer
     }
 
     /// Returns the grammar of the caller's answers.

@@ -73,12 +73,56 @@ fn find_index(entries: &[Entry], kind: EntryKind, action: &Entry) -> Option<usiz
     })
 }
 
-/// Returns whether `entry` is a release that its call has retracted, and that no operator has used.
-fn is_retracted(entries: &[Entry], entry: &Entry) -> bool {
+/// Returns whether `entry` is a release that its writer has retracted, and that nobody else has used.
+pub fn is_retracted(entries: &[Entry], entry: &Entry) -> bool {
     entry.kind() == EntryKind::Release
-        && entry.operator.is_none()
-        && find_index(entries, EntryKind::Retraction, entry).is_some()
+        && !is_by_person(entry)
+        && find_retraction(entries, entry).is_some()
         && find_index(entries, EntryKind::Resend, entry).is_none()
+}
+
+/// Finds the retraction by the writer of `entry`.
+fn find_retraction(entries: &[Entry], entry: &Entry) -> Option<usize> {
+    entries.iter().position(|stored| {
+        stored.kind() == EntryKind::Retraction
+            && is_same_action(stored, entry)
+            && stored.execution_id == entry.execution_id
+    })
+}
+
+/// Returns whether an operator, and neither a call nor the executor, wrote `entry`.
+pub fn is_by_person(entry: &Entry) -> bool {
+    entry.operator.is_some() && entry.execution_id.is_none()
+}
+
+/// What a stored refusal has achieved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RefusalOutcome {
+    /// Nothing was sent, and no earlier approval can be any more.
+    Effective,
+    /// A release precedes it, whose writer retracts it unless it has sent the action.
+    Pending,
+    /// The action was sent.
+    TooLate,
+}
+
+/// Judges the refusal at `index` of `entries`.
+pub fn judge_refusal(entries: &[Entry], index: usize) -> RefusalOutcome {
+    let refusal = &entries[index];
+    // A call that refuses its own action has not used the release, and retracts it next.
+    let release = find_effective_release(entries)
+        .filter(|release| entries[..index].contains(release) && !is_same_action(release, refusal));
+    match release {
+        None => RefusalOutcome::Effective,
+        Some(release)
+            if find_index(entries, EntryKind::Success, release).is_some()
+                || release.call_id == refusal.call_id
+                || is_by_person(release) =>
+        {
+            RefusalOutcome::TooLate
+        }
+        Some(_) => RefusalOutcome::Pending,
+    }
 }
 
 /// Returns the release that has taken effect or still may. A sequence has at most one.
@@ -130,6 +174,7 @@ pub fn check_append(entries: &[Entry], append: &Append) -> Result<Admission, Obs
         EntryKind::Resend | EntryKind::Conflict => {
             entries.iter().position(|stored| stored == entry)
         }
+        EntryKind::Retraction => find_retraction(entries, entry),
         kind => find_index(entries, kind, entry),
     };
     let obstacle = match (entry.kind(), stored_index) {
@@ -140,9 +185,11 @@ pub fn check_append(entries: &[Entry], append: &Append) -> Result<Admission, Obs
         (_, Some(index)) => return Ok(Admission::Stored(index)),
         (EntryKind::Request, None) if append.known_length > 0 => Some(Obstacle::RequestLost),
         (EntryKind::Release, None) => find_release_obstacle(entries, unseen, entry),
-        (EntryKind::Resend, None) => find_effective_release(entries)
-            .filter(|release| !is_same_action(release, entry))
-            .map(|_| Obstacle::OtherRelease),
+        (EntryKind::Resend, None) => match find_effective_release(entries) {
+            Some(release) if is_same_action(release, entry) => None,
+            // The release was retracted since the writer read it, and this would restore it.
+            _ => find_release_obstacle(entries, unseen, entry),
+        },
         (EntryKind::Dismissal, None) => {
             let is_verified = entry
                 .operator
@@ -172,8 +219,7 @@ fn find_release_obstacle(entries: &[Entry], unseen: &[Entry], release: &Entry) -
     if find_effective_release(entries).is_some() {
         Some(Obstacle::OtherRelease)
     } else if unseen.iter().any(|entry| {
-        entry.kind() == EntryKind::Refusal
-            && !(entry.is_unconfirmed() && release.operator.is_some())
+        entry.kind() == EntryKind::Refusal && !(entry.is_unconfirmed() && is_by_person(release))
     }) {
         Some(Obstacle::Refused)
     } else if release.operator.is_some()

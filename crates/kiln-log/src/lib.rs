@@ -39,9 +39,6 @@ pub use writer::{
 const REPLICA_COUNT: usize = kiln_protocol::ZONE_COUNT as usize;
 const FRAME_SIZE: usize = size_of::<CallerFrame>();
 
-/// A late release waits this long for logs that may hold a refusal. A removed group never answers.
-const MAX_REFUSAL_WAIT: std::time::Duration = std::time::Duration::from_secs(600);
-
 /// One of the three replicas of a log group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReplicaId {

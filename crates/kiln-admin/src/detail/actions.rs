@@ -59,6 +59,13 @@ pub struct ActionDetail {
     pub needs_audio_review: bool,
     /// The only defect is that the call ended in the hold, over ten minutes ago.
     pub is_batch_eligible: bool,
+    /// The caller confirmed that it may be sent after the call, which the executor does if no later call concerns it.
+    pub is_deferred: bool,
+    #[serde(skip)]
+    has_completed_hold: bool,
+    /// The request's `notification` action.
+    #[serde(skip)]
+    pub(crate) notification: Option<Action>,
     /// An operator's release of this action.
     #[serde(skip)]
     pub(crate) release: Append,
@@ -100,6 +107,8 @@ pub enum ActionState {
 pub enum ParkReason {
     /// The call ended before the hold did.
     HoldIncomplete,
+    /// The hold was complete, but the call could not store the release in time.
+    ReleaseNotStored,
     /// The hold was interrupted and the caller neither approved again nor refused.
     NotReapproved,
     /// The call sent the action and did not learn the outcome.
@@ -125,6 +134,8 @@ pub(crate) fn list_actions(call_id: CallId, records: &[Record]) -> Vec<ActionDet
                         caller: caller.into(),
                         labels: labels.clone(),
                         evidence: build_evidence(id, step, record_index, records),
+                        notification: (step.plan.consent.as_ref())
+                            .and_then(|request| request.notification.clone()),
                         ..ActionDetail::new(call_id, id, action, is_held, at_ms)
                     });
                 }
@@ -172,6 +183,9 @@ impl ActionDetail {
             obstacle: None,
             needs_audio_review: false,
             is_batch_eligible: false,
+            is_deferred: false,
+            has_completed_hold: false,
+            notification: None,
             release: Append {
                 business_key: action
                     .business_key
@@ -181,7 +195,7 @@ impl ActionDetail {
                     operator: Some(Operator::default()),
                     ..build_entry(EntryKind::Release, call_id, id, action)
                 },
-                known_length: 0,
+                ..Default::default()
             },
             sequence_length: 0,
             unordered_call_ids: Vec::new(),
@@ -204,6 +218,8 @@ impl ActionDetail {
         let id = self.release.entry.action_id;
         match kind {
             Kind::SequenceRead(read) if read.id == id => self.release.known_length = read.length,
+            Kind::HoldCompleted(completed) if completed.id == id => self.has_completed_hold = true,
+            Kind::ExecutionDeferred(deferred) if deferred.id == id => self.is_deferred = true,
             Kind::ActionReleased(released) if released.id == id => {
                 (self.state, self.released_ms, self.is_sent) =
                     (ActionState::Running, Some(at_ms), true)
@@ -223,6 +239,7 @@ impl ActionDetail {
             ActionStatus::Duplicate => ActionState::Duplicate,
             ActionStatus::Parked => {
                 self.park_reason = Some(match self.state {
+                    ActionState::Held if self.has_completed_hold => ParkReason::ReleaseNotStored,
                     ActionState::Held => ParkReason::HoldIncomplete,
                     ActionState::Withdrawn => ParkReason::NotReapproved,
                     _ => ParkReason::OutcomeUnknown,

@@ -112,23 +112,31 @@ pub(crate) enum Term<'a> {
     Recorded,
 }
 
-impl ToSql for Term<'_> {
-    fn to_sql(&self, target: rusqlite::types::Assign) -> rusqlite::Result<()> {
+impl Term<'_> {
+    /// Returns a text that is equal exactly for equal terms.
+    pub fn build_key(&self) -> String {
         match self {
             Self::Caller(number) => {
-                format!("caller:{}", String::from_iter(number.iter_characters())).into_sql(target)
+                format!("caller:{}", String::from_iter(number.iter_characters()))
             }
-            Self::National(number) => format!("national:{number}").into_sql(target),
-            Self::Label(key, value) => format!(
-                "label:{key:?}{}",
-                String::from_iter(value.iter_characters())
-            )
-            .into_sql(target),
-            Self::PolicyHash(hash) => format!("policy:{hash}").into_sql(target),
-            Self::Parked => "parked".to_sql(target),
-            Self::Unresolved => "unresolved".to_sql(target),
-            Self::Recorded => "recorded".to_sql(target),
+            Self::National(number) => format!("national:{number}"),
+            Self::Label(key, value) => {
+                format!(
+                    "label:{key:?}{}",
+                    String::from_iter(value.iter_characters())
+                )
+            }
+            Self::PolicyHash(hash) => format!("policy:{hash}"),
+            Self::Parked => "parked".into(),
+            Self::Unresolved => "unresolved".into(),
+            Self::Recorded => "recorded".into(),
         }
+    }
+}
+
+impl ToSql for Term<'_> {
+    fn to_sql(&self, target: rusqlite::types::Assign) -> rusqlite::Result<()> {
+        self.build_key().into_sql(target)
     }
 }
 

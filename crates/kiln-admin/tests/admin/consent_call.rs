@@ -186,6 +186,34 @@ impl ConsentCall {
         self
     }
 
+    /// Approves, completes the hold, and answers the question whether to send the action later with `turns`.
+    pub fn defer_with(mut self, turns: &[&str]) -> Self {
+        if let Kind::StepCommitted(step) = &mut self.kinds[1]
+            && let Some(request) = &mut step.plan.consent
+        {
+            request.notification = Some(Action {
+                tool: "notify".into(),
+                arguments: "{}".into(),
+                ..Default::default()
+            });
+        }
+        let marks = self.kinds[4..6].to_vec();
+        self = self.ask_after_hold(Plan::default());
+        if let Some(Kind::StepCommitted(step)) = self.kinds.last_mut() {
+            step.reply = "I cannot send that. Shall I later?".into();
+            step.consent = Some(ConsentStep {
+                id: ID,
+                question_word_count: 3,
+                is_deferral: Some(true),
+                ..Default::default()
+            });
+        }
+        self.kinds.extend(marks);
+        self = self.say_turns(turns);
+        (self.kinds).push(Kind::ExecutionDeferred(ExecutionDeferred { id: ID }));
+        self
+    }
+
     /// Gives the steps the agent versions 1, 2 and so on.
     pub fn raise_agent_versions(mut self) -> Self {
         for kind in &mut self.kinds {
@@ -263,7 +291,7 @@ impl ConsentCall {
             let append = Append {
                 business_key: self.action.business_key().into(),
                 entry,
-                known_length: 0,
+                ..Default::default()
             };
             fixture.archive.append_to_sequence(&append).unwrap();
         }

@@ -161,7 +161,7 @@ fn unconfirmed_refusal_leaves_the_action_to_an_operator() {
     let append = kiln_protocol::sequence::Append {
         business_key: redial.action.business_key().into(),
         entry,
-        known_length: 0,
+        ..Default::default()
     };
     fixture.archive.append_to_sequence(&append).unwrap();
     assert_eq!(read_action(&admin, &call).state, ActionState::Parked);

@@ -5,6 +5,7 @@ mod consent_call;
 mod damage;
 mod erasure;
 mod evidence;
+mod executor;
 mod http;
 mod later_calls;
 mod masking;

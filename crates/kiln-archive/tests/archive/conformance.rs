@@ -281,7 +281,7 @@ fn concurrent_appends_store_every_request_and_one_release() {
             let append = Append {
                 business_key: business_key.into(),
                 entry,
-                known_length: 0,
+                ..Default::default()
             };
             // S3 may fail every one of several concurrent conditional writes.
             assert!((0..10).any(|_| archive.append_to_sequence(&append).is_ok()));
@@ -309,7 +309,7 @@ fn reply_to_a_request_has_the_ages_of_the_earlier_refusals() {
         let append = Append {
             business_key: "key".into(),
             entry,
-            known_length: 0,
+            ..Default::default()
         };
         let entries = archive.append_to_sequence(&append).unwrap();
         Vec::from_iter(entries.iter().map(|entry| entry.age_ms.is_some()))

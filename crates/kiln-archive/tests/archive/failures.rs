@@ -215,6 +215,7 @@ fn refusal_forbids_the_release_of_a_request_that_a_restore_has_lost() {
         let append_entry = |kind, index, known_length| {
             let mut append = Append {
                 known_length,
+                is_deferred: None,
                 ..Default::default()
             };
             append.entry.call_id = make_call_id(index);

@@ -1,6 +1,6 @@
 //! Gives the agent the caller's words and the results that no step received before the line closed.
 //!
-//! The step's reply is discarded, and its actions run in the background, unless it requests a further step for their results.
+//! The step's reply is discarded, and its actions run in the background.
 
 use kiln_protocol::dialogue::{ActionStatus, Ending, Plan, StepInput, Trigger};
 use kiln_protocol::record::{CloseReason, StepCommitted, record::Kind};
@@ -206,22 +206,19 @@ impl Call {
         // The caller can no longer approve an action.
         let plan = &mut commit.plan;
         plan.set_ending(Ending::Continue);
-        plan.consent.take_if(|request| !request.is_refused());
+        plan.consent
+            .take_if(|request| !request.is_refused() || request.is_unconfirmed());
         for actions in [&mut plan.actions, &mut plan.closing_actions] {
             actions.retain(|action| !action.needs_hold);
         }
-        let is_last = !self.consents.needs_further_closing_step(&commit);
-        if is_last {
-            for action in &mut commit.plan.actions {
-                action.is_background = Some(true);
-            }
+        for action in &mut plan.actions {
+            action.is_background = Some(true);
         }
         if (self
             .history
             .check_log_space("the step", commit.encoded_len()))
         .is_ok()
         {
-            self.closing_step.take_if(|_| !is_last);
             self.append_record(Kind::StepCommitted(commit), context);
         }
     }

@@ -1,45 +1,29 @@
-//! Logs the evidence of consent, and acts on the verdict.
+//! Logs the evidence of consent, and the records that follow from it.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use kiln_consent::{PhraseClass, Verdict};
-use kiln_protocol::Timestamp;
-use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::record::{
-    ActionReleased, AudioMissing, HoldCompleted, MissingCause, record::Kind,
-};
-use kiln_protocol::sequence::{Append, Entry, EntryKind};
+use kiln_protocol::record::{AudioMissing, MissingCause, record::Kind};
+use kiln_protocol::sequence::{Append, Entry};
 
 use super::{Call, Client, Phase};
 use crate::Context;
-use crate::consent::{PendingConsent, REFUSAL_GRACE, Stage};
-use crate::timing::{to_duration, to_frame_count};
+use crate::consent::{CallView, CallerInput};
+use crate::timing::to_frame_count;
 
 /// How long after the line's end a sound may still get its transcript.
 const LAST_TRANSCRIPT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long after the hold's end a packet may confirm its silence. It covers an RTCP interval.
-const CONFIRMATION_TIMEOUT_FRAMES: u32 = to_frame_count(5_000);
 
 impl Call {
     /// Handles the sequence of a business key as it was after an [`Output::AppendToSequence`].
     ///
     /// [`Output::AppendToSequence`]: crate::Output::AppendToSequence
     pub fn handle_sequence(&mut self, append: &Append, entries: &[Entry], context: &mut Context) {
-        if !self.consents.sequence_client.is_pending(append) {
-            return;
-        }
-        let has_pending_sound = !self.recognizer.is_idle();
-        let may_object = self.may_object();
-        let consent = self.consents.find_consent_mut(append.entry.action_id);
-        if let Some(kind) = consent.and_then(|consent| {
-            // A stored release is not used before the caller's newest words are judged.
-            let is_paused = may_object && consent.needs_approval();
-            (consent.interpret_sequence(append, entries, has_pending_sound, context.now))
-                .filter(|kind| !(is_paused && matches!(kind, Kind::ActionReleased(_))))
-        }) {
-            self.consents.sequence_client.finish_append();
+        let (view, has_pending_sound) = (self.build_view(context), !self.recognizer.is_idle());
+        if let Some(kind) =
+            (self.consents).handle_sequence(append, entries, has_pending_sound, &view)
+        {
             self.append_record(kind, context);
         }
         self.advance_state(context);
@@ -105,7 +89,7 @@ impl Call {
                 context,
             );
         }
-        if (self.consents.pending.iter()).any(|consent| self.has_unreported_terms(consent)) {
+        if self.has_unreported_terms() {
             self.log_missing_audio(frame_count..frame_count, MissingCause::Playout, context);
         }
         let truncated_sound = (self.recognizer.iter_pending())
@@ -117,13 +101,8 @@ impl Call {
     }
 
     pub(super) fn advance_consents(&mut self, context: &mut Context) {
-        self.recognizer.detector.transcribes_loud_echo = self.is_consent_pending()
-            && self
-                .consents
-                .pending
-                .iter()
-                .any(|consent| consent.was_approved);
-        if self.consents.pending.is_empty() {
+        self.recognizer.detector.transcribes_loud_echo = self.consents.is_in_hold();
+        if self.consents.is_empty() {
             return;
         }
         let played = self.playout.played;
@@ -134,50 +113,11 @@ impl Call {
         if self.consents.needs_evidence() {
             self.log_evidence(context);
         }
-        while let Some(kind) =
-            (0..self.consents.pending.len()).find_map(|index| self.poll_consent(index, context))
-        {
+        let view = self.build_view(context);
+        while let Some(kind) = self.consents.poll_record(&view, &mut self.wakeup, context) {
             self.append_record(kind, context);
         }
-        let append = self.consents.find_next_append(self.has_input_ended());
-        let is_late =
-            (append.as_ref()).is_some_and(|append| self.is_late_release(append, context.now));
-        let append = append.and_then(|append| self.defer_release(append, context.now));
-        self.consents
-            .sequence_client
-            .drive_append(append, is_late, &mut self.wakeup, context);
-    }
-
-    fn is_late_release(&self, append: &Append, now: Timestamp) -> bool {
-        append.entry.kind() == EntryKind::Release
-            && self.phase.is_line_closed()
-            && (self.consents.find_consent(append.entry.action_id))
-                .is_some_and(|consent| consent.is_release_late(now))
-    }
-
-    /// Returns what to store instead of `append`. The outage that has delayed a release may also hold back
-    /// the refusal of a redial, so the release follows a successful probe by [`REFUSAL_GRACE`].
-    fn defer_release(&mut self, append: Append, now: Timestamp) -> Option<Append> {
-        let consent = self.consents.find_consent(append.entry.action_id)?;
-        let build_probe = || consent.build_append(append.entry.call_id, EntryKind::Request);
-        if append.entry.kind() != EntryKind::Release {
-            return Some(append);
-        } else if consent.needs_approval() && self.may_object() {
-            // The agent first judges the caller's newest words. Another call may refuse meanwhile.
-            return consent.script.is_some().then(build_probe);
-        } else if !self.is_late_release(&append, now) {
-            return Some(append);
-        }
-        match consent
-            .probed_at
-            .filter(|time| now - *time < 2 * REFUSAL_GRACE)
-        {
-            Some(time) => self
-                .wakeup
-                .has_passed(time + REFUSAL_GRACE, now)
-                .then_some(append),
-            None => Some(build_probe()),
-        }
+        (self.consents).drive_sequence(&view, &mut self.wakeup, context);
     }
 
     fn log_evidence(&mut self, context: &mut Context) {
@@ -206,109 +146,32 @@ impl Call {
         self.wakeup.has_passed(*deadline, context.now)
     }
 
-    fn has_input_ended(&self) -> bool {
-        self.phase.is_line_closed() && self.recognizer.is_idle()
-    }
-
-    /// Returns whether the caller has words, or a sound that may be words, that no plan has answered,
-    /// or the agent is asking what they meant.
-    fn may_object(&self) -> bool {
-        !self.recognizer.is_caller_silent()
-            || self.history.iter_turn_utterances().next().is_some()
-            || self.history.has_unplanned_turn()
-            || self.history.pauses_release
-    }
-
-    pub(super) fn decide_consent(&self, consent: &PendingConsent, context: &Context) -> Verdict {
-        let is_complete = self.recognizer.is_caller_silent()
-            && self.consents.playout.has_caught_up(self.line.frame_count)
+    pub(super) fn build_view(&self, context: &Context) -> CallView {
+        let is_listening = self.recognizer.is_caller_silent()
             && self.client == Client::Streaming
             && self.phase == Phase::Talking;
-        kiln_consent::decide(
-            &consent.evidence,
-            to_frame_count(context.settings.action_hold_ms),
-            if is_complete {
-                // Background sound may never stop, so only its transcripts so far are awaited.
-                self.recognizer
-                    .find_pending_start(self.line.verified_frame_count)
-            } else {
-                0
-            },
-        )
-    }
-
-    /// Returns whether no packet has confirmed the silence of the hold that ends at `end_frame`.
-    pub(super) fn is_confirmation_overdue(&self, end_frame: u32) -> bool {
-        self.line.verified_frame_count <= end_frame
-            && self.line.frame_count > end_frame + CONFIRMATION_TIMEOUT_FRAMES
-    }
-
-    /// Returns the next record about the consent at `index`, other than a step.
-    fn poll_consent(&mut self, index: usize, context: &Context) -> Option<Kind> {
-        let has_input_ended = self.has_input_ended();
-        let may_object = self.may_object();
-        let consent = &mut self.consents.pending[index];
-        if consent.is_refusal_stored {
-            return Some(Kind::ActionFinished(
-                consent.build_result(ActionStatus::Refused),
-            ));
-        } else if (has_input_ended && may_object || consent.has_ignored_cancellation)
-            && consent.needs_approval()
-            && matches!(consent.stage, Stage::Releasing { .. })
-            && !consent.is_refused(true)
-        {
-            return Some(Kind::ActionFinished(
-                consent.build_result(ActionStatus::Parked),
-            ));
-        }
-        if consent.is_refused(has_input_ended) || matches!(consent.stage, Stage::Releasing { .. }) {
-            let notice_at = *consent.storing_since.get_or_insert(context.now)
-                + to_duration(context.settings.action_delay_notice_ms);
-            return (!consent.is_reported_delayed
-                && self.wakeup.has_passed(notice_at, context.now))
-            .then(|| Kind::ActionFinished(consent.build_result(ActionStatus::Delayed)));
-        }
-        let consent = &self.consents.pending[index];
-        let (id, evidence) = (consent.id, &consent.evidence);
-        let is_agent_judged = consent.script.is_none();
-        let status = match consent.stage {
-            Stage::Withdrawn if self.consents.has_later_request(index) => return None,
-            Stage::Deciding | Stage::Withdrawn if has_input_ended => {
-                let mut turns = evidence.get_turns().iter();
-                if consent.may_be_approved()
-                    || turns.any(|turn| turn.class == PhraseClass::Approval)
-                {
-                    ActionStatus::Parked
-                } else {
-                    ActionStatus::Withdrawn
-                }
-            }
-            Stage::Deciding if consent.is_unspoken => ActionStatus::Withdrawn,
-            Stage::Deciding if is_agent_judged && evidence.get_open_turn().is_some() => {
-                ActionStatus::Withdrawn
-            }
-            Stage::Deciding => match self.decide_consent(consent, context) {
-                Verdict::Approved if !consent.has_sequence() => {
-                    return Some(Kind::ActionReleased(ActionReleased { id }));
-                }
-                Verdict::Approved => return Some(Kind::HoldCompleted(HoldCompleted { id })),
-                Verdict::Holding {
-                    end_frame: Some(frame),
-                } if !(is_agent_judged && self.is_confirmation_overdue(frame)) => {
-                    self.wakeup
-                        .wake_at_frame(frame.max(self.line.frame_count) + 1);
-                    return None;
-                }
-                Verdict::Holding { end_frame: None }
-                    if !self.is_playout_report_overdue(consent) =>
-                {
-                    return None;
-                }
-                _ if is_agent_judged && !self.phase.is_line_closed() => ActionStatus::Withdrawn,
-                _ => return None,
-            },
-            _ => return None,
+        let has_unanswered_words = self.history.iter_turn_utterances().next().is_some();
+        let input = if self.phase.is_line_closed() && self.recognizer.is_idle() {
+            CallerInput::Ended
+        } else if is_listening && !has_unanswered_words {
+            CallerInput::Answered
+        } else {
+            CallerInput::Pending
         };
-        Some(Kind::ActionFinished(consent.build_result(status)))
+        let can_end_hold =
+            is_listening && self.consents.playout.has_caught_up(self.line.frame_count);
+        CallView {
+            now: context.now,
+            input,
+            is_line_closed: self.phase.is_line_closed(),
+            frame_count: self.line.frame_count,
+            verified_frame_count: self.line.verified_frame_count,
+            confirmed_end_frame: match can_end_hold {
+                // Background sound may never stop, so only its transcripts so far are awaited.
+                true => (self.recognizer).find_pending_start(self.line.verified_frame_count),
+                false => 0,
+            },
+            hold_frame_count: to_frame_count(context.settings.action_hold_ms),
+        }
     }
 }

@@ -6,7 +6,7 @@ use kiln_protocol::record::{ConsentArrived, PlayoutEvidence, record::Kind};
 
 use super::Call;
 use crate::Context;
-use crate::consent::{PendingConsent, Stage};
+use crate::consent::PendingConsent;
 
 impl Call {
     /// Sets what the client's `Open` declared. The `CallOpened` record has it for a new owner.
@@ -96,18 +96,14 @@ impl Call {
         None
     }
 
-    /// Returns whether the carrier sends reception reports, and none covers the terms of `consent`.
-    pub(super) fn has_unreported_terms(&self, consent: &PendingConsent) -> bool {
-        let (playout, evidence) = (&self.consents.playout, consent.playout_evidence);
-        consent.stage == Stage::Deciding
-            && (consent.evidence.get_terms_end_frame())
-                .is_some_and(|frame| playout.find_arrival_frame(evidence, frame).is_none())
-    }
-
-    /// Returns whether the carrier has stopped reporting before the report that the hold of `consent` waits for.
-    pub(super) fn is_playout_report_overdue(&self, consent: &PendingConsent) -> bool {
-        consent.playout_evidence == PlayoutEvidence::Reports
-            && !consent.evidence.has_audio_arrived()
-            && (self.consents.playout).is_report_overdue(self.line.frame_count)
+    /// Returns whether the carrier sends reception reports, and none covers the terms of an open request.
+    pub(super) fn has_unreported_terms(&self) -> bool {
+        self.consents.iter_deciding().any(|consent| {
+            (consent.evidence.get_terms_end_frame()).is_some_and(|frame| {
+                (self.consents.playout)
+                    .find_arrival_frame(consent.playout_evidence, frame)
+                    .is_none()
+            })
+        })
     }
 }

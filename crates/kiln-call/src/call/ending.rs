@@ -325,9 +325,10 @@ impl Call {
 
     /// Returns whether the caller is waiting to hear the result of an action.
     pub(super) fn is_result_awaited(&self) -> bool {
-        self.actions.is_result_expected()
+        (self.actions.is_result_expected()
             || self.consents.is_result_expected()
-            || self.history.has_awaited_results()
+            || self.history.has_awaited_results())
+            && !self.consents.is_ending_call()
     }
 
     /// Returns the notifications of the approved actions whose rejection the caller has not heard.
@@ -363,8 +364,7 @@ impl Call {
         let Phase::LineClosed(reason) = self.phase else {
             return;
         };
-        // The closing step may have further unconfirmed refusals, which must not wait for the archive.
-        if (self.consents.pending.iter()).any(|consent| !consent.is_refusal_unconfirmed) {
+        if self.consents.has_open_action() {
             return;
         }
         let notifications = self.list_rejection_notifications();
@@ -384,7 +384,7 @@ impl Call {
             self.commit_background_actions(closing_actions, Vec::new(), context);
         }
         if self.actions.is_empty()
-            && self.consents.pending.is_empty()
+            && self.consents.is_empty()
             && self.late_speech.is_idle()
             && self.wakeup.has_passed(self.log_open_until, context.now)
         {

@@ -423,7 +423,7 @@ impl Call {
                 .consents
                 .apply_record(record, self.history.speech_end_frame);
             self.actions.apply_record(kind, released);
-            if !self.consents.pending.is_empty() {
+            if !self.consents.is_empty() {
                 // The pass may have advanced the consents before this record.
                 self.wakeup.wake_at_frame(0);
             }

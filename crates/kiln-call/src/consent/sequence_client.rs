@@ -25,7 +25,6 @@ impl SequenceClient {
     pub fn drive_append(
         &mut self,
         append: Option<Append>,
-        is_late: bool,
         wakeup: &mut Wakeup,
         context: &mut Context,
     ) {
@@ -47,7 +46,6 @@ impl SequenceClient {
             context.outputs.push(Output::AppendToSequence {
                 append: Box::new(pending.append.clone()),
                 attempt,
-                is_late,
             });
             let round = attempt / kiln_protocol::ZONE_COUNT;
             pending.deadline =

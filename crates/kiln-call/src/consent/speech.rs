@@ -16,59 +16,38 @@ pub(crate) struct TemplateReply {
 }
 
 impl TemplateReply {
-    pub fn new(
-        id: ActionId,
-        script: &Script,
-        kind: ConsentStepKind,
-        invites_key: bool,
-        playout_evidence: PlayoutEvidence,
-    ) -> Self {
-        let mut step = ConsentStep {
-            id,
-            kind: kind.into(),
-            ..Default::default()
+    /// Renders `step`, and adds to it what follows from the text.
+    pub fn new(mut step: ConsentStep, script: &Script) -> Self {
+        use Template::*;
+        let is_request = step.kind() == ConsentStepKind::Request;
+        let asks_amount = is_request
+            && !step.omits_terms()
+            && step.playout_evidence() == PlayoutEvidence::None
+            && script.get_amount().is_some();
+        let question = match (step.is_deferral(), asks_amount, step.invites_key) {
+            (true, _, false) => DeferralQuestion,
+            (true, _, true) => DeferralKeyQuestion,
+            (false, true, false) => AmountQuestion,
+            (false, true, true) => AmountKeyQuestion,
+            (false, false, false) => Question,
+            (false, false, true) => KeyQuestion,
         };
-        let text = match kind {
-            ConsentStepKind::Request => {
-                let asks_amount =
-                    playout_evidence == PlayoutEvidence::None && script.get_amount().is_some();
-                let question = match (asks_amount, invites_key) {
-                    (false, false) => Template::Question,
-                    (false, true) => Template::KeyQuestion,
-                    (true, false) => Template::AmountQuestion,
-                    (true, true) => Template::AmountKeyQuestion,
-                };
-                let request =
-                    script.render_question(&[Template::Instruction, Template::Terms], question);
-                step.asks_amount = asks_amount.then_some(true);
-                step.set_playout_evidence(playout_evidence);
-                (step.question_word_count, step.invites_key) =
-                    (request.question_word_count, invites_key);
-                request.text
-            }
-            ConsentStepKind::Announcement => script.render(Template::Announcement),
-            ConsentStepKind::Acknowledgement => script.render(Template::Acknowledgement),
-            ConsentStepKind::KeyRequest if invites_key => script.render(Template::KeyQuestion),
-            ConsentStepKind::KeyRequest => script.render(Template::Question),
-            ConsentStepKind::Transfer => script.render(Template::Transfer),
+        let (preface, last): (&[_], _) = match (step.kind(), step.is_deferral()) {
+            (ConsentStepKind::Request, _) if step.omits_terms() => (&[], question),
+            (ConsentStepKind::Request, false) => (&[Instruction, Terms], question),
+            (ConsentStepKind::Request, true) => (&[DeferralTerms], question),
+            (ConsentStepKind::KeyRequest, _) => (&[], question),
+            (ConsentStepKind::Announcement, false) => (&[], Announcement),
+            (ConsentStepKind::Announcement, true) => (&[], Deferred),
+            (ConsentStepKind::Acknowledgement, false) => (&[], Acknowledgement),
+            (ConsentStepKind::Acknowledgement, true) => (&[], Farewell),
+            (ConsentStepKind::Transfer, _) => (&[], Transfer),
         };
-        Self { text, step }
-    }
-
-    /// Builds a request for the key, for a caller who has heard the terms.
-    pub fn without_terms(id: ActionId, script: &Script, playout_evidence: PlayoutEvidence) -> Self {
-        let request = script.render_question(&[Template::Interrupted], Template::KeyQuestion);
-        let step = ConsentStep {
-            id,
-            kind: ConsentStepKind::Request.into(),
-            question_word_count: request.question_word_count,
-            invites_key: true,
-            omits_terms: Some(true),
-            playout_evidence: Some(playout_evidence.into()),
-            ..Default::default()
-        };
+        let rendered = script.render_question(preface, last);
+        step.question_word_count = rendered.question_word_count * u32::from(is_request);
+        step.asks_amount = asks_amount.then_some(true);
         Self {
-            text: request.text,
+            text: rendered.text,
             step,
         }
     }
@@ -89,6 +68,7 @@ impl TemplateReply {
                 plan.expectation.set_kind(AnswerKind::YesNo)
             }
             ConsentStepKind::Transfer => plan.set_ending(Ending::Transfer),
+            _ if self.step.is_deferral() => plan.set_ending(Ending::HangUp),
             ConsentStepKind::Announcement | ConsentStepKind::Acknowledgement => {}
         }
         self.step

@@ -34,6 +34,7 @@ fn check_entry(
         &Append {
             entry,
             known_length,
+            is_deferred: None,
             ..Default::default()
         },
     )

@@ -175,16 +175,9 @@ impl Controller {
                 };
                 self.scheduler.send_audio(index, audio, now);
             }
-            Output::AppendToSequence {
-                append,
-                attempt,
-                is_late,
-            } => {
+            Output::AppendToSequence { append, attempt } => {
                 let handle = self.calls[index].handle;
-                match is_late {
-                    true => self.writer.append_after_refusals(handle, *append, attempt),
-                    false => self.writer.append_to_sequence(handle, *append, attempt),
-                }
+                self.writer.append_to_sequence(handle, *append, attempt)
             }
             Output::Pause => self.send_control(index, Control::Pause(Pause {})),
             Output::SetFence(request) => self.send_control(index, Control::SetFence(request)),

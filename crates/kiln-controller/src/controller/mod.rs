@@ -127,9 +127,6 @@ impl Controller {
     /// Sets the cluster's members, of which the controller dials the log replicas.
     pub fn set_members(&mut self, members: &[Member]) {
         self.log_dialer.set_members(members);
-        for replica in members.iter().filter_map(kiln_log::ReplicaId::from_member) {
-            self.writer.register_group(replica.group);
-        }
     }
 
     /// Calls `connect` with the address of each log replica that is due a connection attempt.

@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiln_archive::{Manifest, PackPart, Request};
-use kiln_protocol::sequence::Append;
 use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -45,8 +44,6 @@ pub(super) enum ArchiveJob {
     /// A read of a call's frames, from the given index, that no owner has requested yet.
     Reload(CallId, u32),
     Sequence(ConnectionId, Box<SequenceRequest>),
-    /// A request, and the refusal that is stored before it.
-    Refusal(ConnectionId, Box<SequenceRequest>, Box<Append>),
 }
 
 impl ArchiveJob {

@@ -80,15 +80,11 @@ impl Replica {
             (ArchiveJob::Sequence(connection, request), Some(Response::Sequence(entries))) => {
                 self.finish_sequence_request(connection, *request, entries)
             }
-            (ArchiveJob::Refusal(connection, request, refusal), Some(_)) => {
-                self.unstored_refusals.remove_refusal(&refusal);
-                self.handle_sequence_request(connection, *request)
-            }
             (ArchiveJob::Reload(call_id, first_frame), response) => {
                 self.finish_reload(call_id, first_frame, response)
             }
             // The sender's timeout repeats the request.
-            (ArchiveJob::Read(..) | ArchiveJob::Sequence(..) | ArchiveJob::Refusal(..), _) => {}
+            (ArchiveJob::Read(..) | ArchiveJob::Sequence(..), _) => {}
         }
     }
 

@@ -7,7 +7,6 @@ use kiln_protocol::{CallId, ConnectionId, Timestamp};
 
 use super::Replica;
 use super::catch_up::Priority;
-use crate::MAX_REFUSAL_WAIT;
 use crate::wire::{Body, CallIds};
 
 /// How long a granted fence counts as activity if its term does not start.
@@ -79,11 +78,7 @@ impl Replica {
     }
 
     pub(super) fn report_orphans(&mut self, now: Timestamp) {
-        let mut has_unclaimed_call = false;
         let orphans = self.calls.awake.iter().filter(|(_, call)| {
-            has_unclaimed_call |= call.activity.connection.is_none()
-                && now < call.activity.requested_at + MAX_REFUSAL_WAIT
-                && !call.log.is_closed();
             now >= call.activity.next_report_at
                 && !self.is_active(&call.activity, now)
                 && call.is_trusted
@@ -112,7 +107,6 @@ impl Replica {
                 self.statistics.orphan_reports += 1;
             }
         }
-        self.unstored_refusals.may_be_incomplete = has_unclaimed_call;
         for (connection, call_ids) in reports {
             self.outbox
                 .send_control(connection, Body::Orphans(CallIds { call_ids }));

@@ -27,7 +27,7 @@ use self::agent_audio::{CallAudio, RetainedChunks};
 use self::group::{Group, Link, Outbox};
 use self::read::PendingRead;
 use self::replication::Stall;
-use self::sequence::{RefusalQuery, SentAppend, Sequences};
+use self::sequence::{SentAppend, Sequences};
 use self::tail::Tail;
 use self::takeover::Takeover;
 use crate::incarnation::{Origin, hash_token};
@@ -70,7 +70,6 @@ struct Call {
     /// Present until the takeover is reported.
     takeover: Option<Box<Takeover>>,
     read: Option<Box<PendingRead>>,
-    refusal_query: Option<Box<RefusalQuery>>,
     sent_append: Option<Box<SentAppend>>,
     adopted_frame_count: u32,
     /// The last frames of the adopted log, until they are read or the call appends.
@@ -253,7 +252,6 @@ impl Writer {
         self.now = now;
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
-            self.measure_group_outages(now);
             for link in self
                 .groups
                 .iter_mut()
@@ -574,7 +572,6 @@ impl Writer {
             tail: None,
             takeover: None,
             read: None,
-            refusal_query: None,
             sent_append: None,
             adopted_frame_count: 0,
             adopted_frames: Bytes::new(),

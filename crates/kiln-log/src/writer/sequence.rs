@@ -1,15 +1,15 @@
 //! Appends to the sequences of business keys, which a replica performs in the archive.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
-use kiln_protocol::sequence::{Append, Entry, EntryKind};
+use kiln_protocol::sequence::{Append, Entry};
 
 use super::group::Link;
-use super::{CallHandle, CallKey, HEARTBEAT_INTERVAL, Writer, find_call};
+use super::{CallHandle, CallKey, Writer, find_call};
+use crate::REPLICA_COUNT;
 use crate::wire::{Body, SequenceReply, SequenceRequest};
-use crate::{MAX_REFUSAL_WAIT, REPLICA_COUNT};
 
 /// The expected duration of an append before the first reply.
 const INITIAL_LATENCY: Duration = Duration::from_millis(500);
@@ -21,10 +21,6 @@ pub(super) struct Sequences {
     /// The moving average of the time from an append to its reply.
     latency: Option<Duration>,
     replies: VecDeque<SequenceReply>,
-    query_count: u64,
-    /// By group index, how long only other groups have had a quorum.
-    outage_durations: Vec<Duration>,
-    measured_at: Timestamp,
 }
 
 /// A call's latest append.
@@ -47,81 +43,13 @@ impl SentAppend {
     }
 }
 
-/// A search of every group for the unstored refusals that must precede `append`.
-pub(super) struct RefusalQuery {
-    id: u64,
-    append: Append,
-    attempt: u32,
-    /// By group index, a mask of the slots that have answered. A group is removed with its quorum.
-    answered_slots: BTreeMap<usize, u8>,
-    refusals: Vec<Entry>,
-}
-
 impl Writer {
-    /// Makes [`Self::append_after_refusals`] wait for `log_group`, even if no replica of it has connected.
-    pub fn register_group(&mut self, log_group: u16) {
-        self.intern_group(log_group);
-    }
-
     /// Sends `append` to one replica of the call's group, unless an attempt is in flight and no
     /// slower than usual. The next attempt goes to another zone. A failed one gets no reply.
-    ///
-    /// A delayed refusal is also announced to every group, because any replica may store another call's release.
     pub fn append_to_sequence(&mut self, handle: CallHandle, append: Append, attempt: u32) {
         let Some(call) = self.calls.get_mut(handle.index()) else {
             return;
         };
-        call.refusal_query = None;
-        if append.entry.kind() == EntryKind::Refusal && attempt % 2 == 1 {
-            let notice = build_notice(call.key, append.clone());
-            for link in (self.groups.iter()).flat_map(|group| group.links.iter().flatten()) {
-                self.outbox
-                    .send_control(link, Body::SequenceRequest(notice.clone()));
-            }
-        }
-        self.send_sequence_append(handle, append, attempt, Vec::new());
-    }
-
-    /// Like [`Self::append_to_sequence`], for a release or a request that is already stored. A quorum of
-    /// every group first reports its unstored refusals of the key, which are then stored before `append`.
-    pub fn append_after_refusals(&mut self, handle: CallHandle, append: Append, attempt: u32) {
-        let Some(call) = self.calls.get_mut(handle.index()) else {
-            return;
-        };
-        self.sequences.query_count += 1;
-        let id = self.sequences.query_count;
-        let mut request = SequenceRequest {
-            query_id: Some(id),
-            ..build_request(call.key, append.clone())
-        };
-        request.append.entry.set_kind(EntryKind::Request);
-        let mut answered_slots = BTreeMap::new();
-        for (index, group) in self.groups.iter().enumerate() {
-            let is_lost = (self.sequences.outage_durations.get(index))
-                .is_some_and(|duration| *duration >= MAX_REFUSAL_WAIT);
-            answered_slots.extend((!is_lost).then_some((index, 0)));
-            for link in group.links.iter().flatten() {
-                self.outbox
-                    .send_control(link, Body::SequenceRequest(request.clone()));
-            }
-        }
-        call.refusal_query = Some(Box::new(RefusalQuery {
-            id,
-            append,
-            attempt,
-            answered_slots,
-            refusals: Vec::new(),
-        }));
-    }
-
-    fn send_sequence_append(
-        &mut self,
-        handle: CallHandle,
-        append: Append,
-        attempt: u32,
-        refusals: Vec<Entry>,
-    ) {
-        let call = &mut self.calls[handle.index()];
         let links = &self.groups[usize::from(call.group_index)].links;
         let sent = call.sent_append.get_or_insert_default();
         if sent.append.business_key != append.business_key {
@@ -135,10 +63,7 @@ impl Writer {
         let latency = self.sequences.latency.unwrap_or(INITIAL_LATENCY);
         let is_in_flight = (sent.sent_at[sent.slot])
             .is_some_and(|time| self.now < time + (2 * latency).min(MAX_APPEND_TIMEOUT));
-        if is_in_flight
-            && refusals.is_empty()
-            && links[sent.slot].as_ref().is_some_and(Link::is_answering)
-        {
+        if is_in_flight && links[sent.slot].as_ref().is_some_and(Link::is_answering) {
             return;
         }
         let slots = (first_slot..first_slot + REPLICA_COUNT).map(|index| index % REPLICA_COUNT);
@@ -148,18 +73,11 @@ impl Writer {
         };
         (sent.slot, sent.sent_at[slot]) = (slot, Some(self.now));
         let request = SequenceRequest {
+            request_id: call.key.to_request_id(),
+            append,
             known_entries: sent.known_entries.clone(),
-            ..build_request(call.key, append.clone())
+            ..Default::default()
         };
-        for entry in refusals {
-            let refusal = Append {
-                business_key: append.business_key.clone(),
-                entry,
-                known_length: 0,
-            };
-            self.outbox
-                .send_control(link, Body::SequenceRequest(build_notice(call.key, refusal)));
-        }
         self.outbox
             .send_control(link, Body::SequenceRequest(request));
     }
@@ -176,7 +94,6 @@ impl Writer {
             return;
         };
         if let Some(sent) = call.sent_append.as_mut()
-            && reply.request.query_id.is_none()
             && group_index == usize::from(call.group_index)
             && sent.append == reply.request.append
             && let Some(sent_at) = sent.sent_at[slot]
@@ -186,36 +103,7 @@ impl Writer {
             *latency = (*latency * 3 + sample) / 4;
             (sent.sent_at, sent.known_entries) = (Default::default(), reply.entries.clone());
         }
-        // An older replica appends the query's request, after the refusals that it knows.
-        let is_answer = |query: &RefusalQuery| match reply.request.query_id {
-            Some(id) => id == query.id,
-            None => reply.request.append.entry.kind() == EntryKind::Request,
-        };
-        if let Some(query) = call.refusal_query.as_mut().filter(|query| is_answer(query)) {
-            if reply.request.query_id.is_some() {
-                query.refusals.extend_from_slice(&reply.entries);
-            }
-            (query.answered_slots.entry(group_index)).and_modify(|mask| *mask |= 1 << slot);
-            (query.answered_slots)
-                .retain(|_, mask| mask.count_ones() as usize <= REPLICA_COUNT / 2);
-        }
-        if let Some(query) = (call.refusal_query).take_if(|query| query.answered_slots.is_empty()) {
-            self.send_sequence_append(key.handle, query.append, query.attempt, query.refusals);
-        }
-        if reply.request.query_id.is_none() {
-            self.sequences.replies.push_back(reply);
-        }
-    }
-
-    /// A pause or a partition of this writer counts against no group.
-    pub(super) fn measure_group_outages(&mut self, now: Timestamp) {
-        let elapsed = now - std::mem::replace(&mut self.sequences.measured_at, now);
-        let increment = elapsed.min(2 * HEARTBEAT_INTERVAL) * u32::from(self.has_quorum(now));
-        let durations = &mut self.sequences.outage_durations;
-        durations.resize(self.groups.len(), Duration::ZERO);
-        for (duration, group) in durations.iter_mut().zip(&self.groups) {
-            *duration = (*duration + increment) * u32::from(!group.has_quorum(now));
-        }
+        self.sequences.replies.push_back(reply);
     }
 
     /// Returns the next completed append, and the sequence after it.
@@ -227,20 +115,5 @@ impl Writer {
             }
         }
         None
-    }
-}
-
-fn build_request(key: CallKey, append: Append) -> SequenceRequest {
-    SequenceRequest {
-        request_id: key.to_request_id(),
-        append,
-        ..Default::default()
-    }
-}
-
-fn build_notice(key: CallKey, refusal: Append) -> SequenceRequest {
-    SequenceRequest {
-        is_notice: Some(true),
-        ..build_request(key, refusal)
     }
 }

@@ -42,5 +42,6 @@ pub(crate) fn run(context: &NodeContext, prompts: kiln_agent::Prompts) -> Result
     let node = context.start_node_with_reload(move |context| {
         Ok(sender.send(load_settings(context)?.admission)?)
     })?;
+    super::executor::spawn_executor(context)?;
     Ok(kiln_controller::run(settings, &reloads, node, &prompts)?)
 }

@@ -4,6 +4,7 @@ pub(crate) mod agents;
 pub(crate) mod claims_server;
 pub(crate) mod console;
 pub(crate) mod controller;
+mod executor;
 pub(crate) mod gateway;
 pub(crate) mod log;
 mod reload;

@@ -107,6 +107,8 @@ impl CallCheck<'_> {
                 ActionStatus::Parked => ActionState::Parked,
                 _ => ActionState::Done,
             }),
+            // The executor sends it after the call, unless the action succeeds.
+            Kind::ExecutionDeferred(deferred) if deferred.id == id => Some(ActionState::Parked),
             Kind::CallClosed(_) => Some(ActionState::Abandoned),
             _ => None,
         });

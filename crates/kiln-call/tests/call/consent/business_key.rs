@@ -103,52 +103,20 @@ fn length_that_is_read_after_the_answer_does_not_skip_a_refusal() {
 }
 
 #[test]
-fn outage_delays_the_outcome_until_after_the_hang_up() {
-    for (answer, notice, expected) in [
-        ("yes", "I cannot confirm that yet.", Succeeded),
-        ("no", "I cannot confirm the cancellation yet.", Refused),
-    ] {
-        let mut session = start_after_request();
-        let start = session.get_time();
-        session.host.archive.is_unavailable = true;
-        session.say_sentence(answer);
-        session.wait_for_words(&format!("{notice} Anything else?"));
-        session.take_turn("no thanks");
-        assert!(!session.get_heard_text(start).contains("cancelled"));
-        let host = &mut session.host;
-        host.call
-            .handle_close(CloseReason::CallerHungUp, &mut host.context);
-        host.run_until(host.context.now + Duration::from_secs(600));
-        host.take_over(true, true);
-        assert_eq!(
-            (host.close_reason, host.stages.test_requests.len()),
-            (None, 0)
-        );
-        host.archive.is_unavailable = false;
-        assert_eq!(
-            session.close_call(CloseReason::CallerHungUp),
-            [Delayed, expected]
-        );
-    }
-}
-
-#[test]
-fn call_has_no_long_silence_in_an_outage_of_ten_minutes() {
-    let mut session = start_in_hold();
+fn refusal_in_an_outage_is_stored_after_the_hang_up() {
+    let mut session = start_after_request();
     let start = session.get_time();
-    let first_index = session.host.played_frames.len();
     session.host.archive.is_unavailable = true;
-    session.wait_for_words("I cannot confirm that yet. Anything else?");
-    while session.get_time() < start + Duration::from_secs(600) {
-        assert_contains(&session.take_turn("the carpet is ruined"), "I see.");
-    }
-    for pair in session.host.played_frames[first_index..].windows(2) {
-        assert!(pair[1].time - pair[0].time < Duration::from_millis(3_500));
-    }
+    session.say_sentence("no");
+    session.wait_for_words("I cannot confirm the cancellation yet. Anything else?");
+    assert!(!session.get_heard_text(start).contains("cancelled"));
+    session.hang_up(600_000);
+    session.host.take_over(true, true);
+    assert_eq!(session.host.close_reason, None);
     session.host.archive.is_unavailable = false;
     assert_eq!(
         session.close_call(CloseReason::CallerHungUp),
-        [Delayed, Succeeded]
+        [Delayed, Refused]
     );
 }
 
@@ -166,60 +134,13 @@ fn refusal_after_the_hold_wins_until_the_action_is_sent() {
     }
 }
 
-/// Starts a call whose hold has completed while the archive is down.
-fn start_with_unstored_release() -> Session {
-    let mut session = start_in_hold();
-    session.host.archive.is_unavailable = true;
-    session.send_silence(4_000);
-    session
-}
-
 #[test]
-fn release_waits_until_the_agent_has_judged_the_last_words() {
-    for delay_ms in (0..2_000).step_by(100) {
-        let mut session = start_with_unstored_release();
-        session.take_turn("hello");
-        session.send_silence(delay_ms);
-        let start = session.get_time();
-        session.send_word_part("cancellation", 0..9);
-        session.host.archive.is_unavailable = false;
-        session.send_word_part("cancellation", 9..18);
-        session.wait_for_words("Anything else?");
-        assert_eq!(session.settle_call(), [Refused, Refused], "{delay_ms} ms");
-        let text = session.get_heard_text(start);
-        assert_eq!(text.matches("That is cancelled.").count(), 1, "{text}");
-    }
-}
-
-#[test]
-fn hang_up_after_words_that_no_step_judged_parks_an_unstored_release() {
-    let mut session = start_with_unstored_release();
-    session.say_sentence("my account is closed");
-    session.send_silence(100);
-    session.host.archive.is_unavailable = false;
-    assert_eq!(session.close_call(CloseReason::CallerHungUp), [Parked]);
-    assert_eq!(session.count_requests("test_notify"), 1);
-}
-
-#[test]
-fn refusal_that_is_older_than_the_request_does_not_void_an_approval_in_an_outage() {
-    // The archive returns 25 to 30 s after the request.
-    for (age_ms, expected) in [
-        (40_000, vec![Delayed, Succeeded]),
-        (25_000, vec![Delayed, Withdrawn, Parked]),
-    ] {
-        let first = start_call();
-        refuse_on_redial(&first);
-        let mut redial = start_redial(&start_redial(&first));
-        redial.host.refusal_age_ms = Some(age_ms);
-        redial.host.archive.is_unavailable = true;
-        redial.take_turn("payout");
-        redial.say_sentence("yes");
-        redial.wait_for_words("Anything else?");
-        redial.host.archive.is_unavailable = false;
-        // A late release first waits for the refusals of other calls.
-        redial.hang_up(10_000);
-        assert_eq!(redial.close_call(CloseReason::CallerHungUp), expected);
+fn only_a_refusal_that_is_older_than_a_late_request_precedes_it() {
+    // The archive returns about 35 s after the request.
+    for (age_ms, is_ordered) in [(60_000, true), (15_000, false)] {
+        let mut redial = defer_after_refusal(age_ms);
+        redial.hang_up(15_000);
+        assert_eq!(is_request_ordered(&mut redial), is_ordered, "{age_ms} ms");
     }
 }
 
@@ -230,7 +151,7 @@ fn earlier_refusal_of_the_same_call_does_not_void_an_approval_in_an_outage() {
     session.host.archive.is_unavailable = true;
     session.take_turn("payout");
     session.say_sentence("yes");
-    session.send_silence(6_000);
+    session.send_silence(4_000);
     session.host.take_over(true, false);
     session.host.archive.is_unavailable = false;
     assert_eq!(session.settle_call(), [Refused, Succeeded]);
@@ -270,8 +191,8 @@ fn agent_receives_the_words_of_a_refusal_once() {
     }
 }
 
-/// Approves in an outage, on a business key whose refusal is `age_ms` old when the archive returns.
-fn approve_after_refusal(age_ms: u64) -> Session {
+/// Approves and defers in an outage, on a business key whose refusal is `age_ms` old when the archive returns.
+fn defer_after_refusal(age_ms: u64) -> Session {
     let first = start_call();
     refuse_on_redial(&first);
     let mut redial = start_redial(&start_redial(&first));
@@ -279,50 +200,47 @@ fn approve_after_refusal(age_ms: u64) -> Session {
     redial.host.archive.is_unavailable = true;
     redial.take_turn("payout");
     redial.say_sentence("yes");
-    redial.wait_for_words("Anything else?");
+    redial.wait_for_words("as soon as I can?");
+    redial.send_silence(400);
+    redial.say_sentence("yes");
     redial
+}
+
+/// Ends the outage and the call. Returns whether its request follows the old refusals, as the executor needs.
+fn is_request_ordered(session: &mut Session) -> bool {
+    session.host.archive.is_unavailable = false;
+    assert_eq!(session.close_call(CloseReason::CallerHungUp), [Parked]);
+    (session.iter_records()).any(|kind| matches!(kind, Kind::SequenceRead(read) if read.length > 0))
 }
 
 #[test]
 fn new_owner_orders_a_refusal_and_the_request_by_the_client_clock() {
-    // The archive returns 30 to 35 s after the request, plus `outage_ms`.
-    for (age_ms, outage_ms, has_new_client, is_paid) in [
-        (45_000, 0, false, true),
-        (30_000, 0, false, false),
-        (45_000, 14_000, false, false),
-        (3_600_000, 0, true, false),
+    for (age_ms, has_new_client, is_ordered) in [
+        (45_000, false, true),
+        (15_000, false, false),
+        (3_600_000, true, false),
     ] {
-        let mut redial = approve_after_refusal(age_ms);
-        redial.skip_time(outage_ms);
+        let mut redial = defer_after_refusal(age_ms);
         if has_new_client {
             redial.host.replace_gateway();
         } else {
             redial.host.take_over(true, false);
         }
-        redial.take_turn("the carpet in the hall is ruined");
-        redial.send_silence(2_000);
-        redial.host.archive.is_unavailable = false;
-        let statuses = redial.settle_call();
-        assert_eq!(
-            statuses.contains(&Succeeded),
-            is_paid,
-            "{age_ms} ms, {outage_ms} ms"
-        );
+        redial.send_silence(4_000);
+        assert_eq!(is_request_ordered(&mut redial), is_ordered, "{age_ms} ms");
     }
 }
 
 /// A new owner that has played nothing to the same client has only wall clocks.
 #[test]
-#[should_panic(expected = "an old refusal voided the approval")]
-fn known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outage() {
-    let mut redial = approve_after_refusal(3_600_000);
-    redial.host.take_over(true, false);
-    redial.host.archive.is_unavailable = false;
-    let statuses = redial.close_call(CloseReason::CallerHungUp);
-    assert_eq!(
-        statuses,
-        [Delayed, Succeeded],
-        "an old refusal voided the approval"
+#[should_panic(expected = "an old refusal left the approval to an operator")]
+fn known_issue_old_refusal_precedes_a_deferred_approval_after_a_takeover() {
+    let mut redial = defer_after_refusal(3_600_000);
+    redial.hang_up(5_000);
+    redial.host.take_over(true, true);
+    assert!(
+        is_request_ordered(&mut redial),
+        "an old refusal left the approval to an operator"
     );
 }
 
@@ -344,7 +262,7 @@ fn approval_beside_an_unfinished_release_follows_its_outcome() {
     for (status, expected) in [
         (ToolStatus::Succeeded, vec![Duplicate]),
         (ToolStatus::Rejected, vec![Succeeded]),
-        (ToolStatus::NeedsOperator, vec![Delayed, Parked]),
+        (ToolStatus::NeedsOperator, vec![Parked]),
     ] {
         let mut first = start_with_unfinished_release(status);
         let mut redial = start_redial(&first);
@@ -354,49 +272,6 @@ fn approval_beside_an_unfinished_release_follows_its_outcome() {
         first.send_silence(12_000);
         redial.send_silence(70_000);
         assert_eq!(redial.close_call(CloseReason::CallerHungUp), expected);
-    }
-}
-
-#[test]
-fn paused_release_waits_for_the_next_plan_and_is_parked_at_a_hang_up() {
-    for (answer, expected) in [(Some("hello"), Succeeded), (None, Parked)] {
-        let mut session = start_in_hold();
-        session.host.archive.is_unavailable = true;
-        session.wait_for_words("Anything else?");
-        session.take_turn("i spoke too soon");
-        session.host.archive.is_unavailable = false;
-        session.host.take_over(true, false);
-        session.send_silence(4_000);
-        assert!(!session.is_payout_released());
-        answer.map(|text| session.take_turn(text));
-        assert_eq!(session.settle_call(), [Delayed, expected]);
-    }
-}
-
-/// Starts a call whose release is stored and unused, because the agent has asked what the caller meant.
-fn start_with_paused_release() -> Session {
-    let mut session = start_in_hold();
-    session.host.sequence_delay = Duration::from_secs(60);
-    session.send_silence(4_000);
-    session.take_turn("i spoke too soon");
-    session.host.sequence_delay = Duration::from_millis(30);
-    session
-}
-
-#[test]
-fn refusal_on_another_call_cancels_a_paused_release() {
-    for has_takeover in [false, true] {
-        let mut first = start_with_paused_release();
-        if has_takeover {
-            first.host.take_over(true, false);
-        }
-        let mut redial = start_redial(&first);
-        let start = redial.get_time();
-        redial.take_turn("cancellation");
-        first.wait_for_words("That is cancelled.");
-        assert_eq!(first.settle_call(), [Refused]);
-        assert_eq!(redial.settle_call(), [Refused]);
-        assert_contains(&redial.get_heard_text(start), "That is cancelled.");
     }
 }
 
@@ -447,116 +322,6 @@ fn release_that_is_stored_as_its_action_is_parked_does_not_block_the_key() {
             redial.say_sentence(answer);
             assert_eq!(redial.settle_call(), [expected]);
         }
-    }
-}
-
-/// Approves, and refuses on a redial, in an outage that lasts `delay_ms` longer for the redial.
-/// For the first `wait_ms` of that, the log's writer waits for the redial's log group.
-/// Returns the first call's statuses and the redial's number of notifications.
-fn refuse_in_outage(delay_ms: u64, wait_ms: u64) -> (Vec<ActionStatus>, usize) {
-    let mut first = start_in_hold();
-    first.host.archive.is_unavailable = true;
-    first.wait_for_words("Anything else?");
-    first.hang_up(60_000);
-    let mut redial = start_redial(&first);
-    redial.host.archive.is_unavailable = true;
-    redial.take_turn("payout");
-    redial.say_sentence("no");
-    redial.wait_for_words("Anything else?");
-
-    first.host.archive.is_unavailable = false;
-    first.host.has_unreachable_group = true;
-    first.hang_up(wait_ms);
-    first.host.has_unreachable_group = false;
-    first.hang_up(delay_ms - wait_ms);
-    redial.host.archive.is_unavailable = false;
-    redial.close_call(CloseReason::CallerHungUp);
-    (
-        first.close_call(CloseReason::CallerHungUp),
-        redial.count_requests("test_notify"),
-    )
-}
-
-#[test]
-fn release_after_an_outage_yields_to_the_refusal_of_a_redial() {
-    for delay_ms in [0, 4_500, 9_000] {
-        assert_eq!(refuse_in_outage(delay_ms, 0), (vec![Delayed, Refused], 0));
-    }
-    let (statuses, notification_count) = refuse_in_outage(20_000, 0);
-    assert_eq!(
-        notification_count,
-        usize::from(statuses.contains(&Succeeded))
-    );
-}
-
-#[test]
-fn release_after_an_outage_waits_for_the_log_group_of_a_redial() {
-    for delay_ms in [20_000, 590_000] {
-        assert_eq!(
-            refuse_in_outage(delay_ms, delay_ms),
-            (vec![Delayed, Refused], 0)
-        );
-    }
-}
-
-/// The log's writer takes a group for removed after ten minutes.
-#[test]
-#[should_panic(expected = "paid after a refusal")]
-fn known_issue_refusal_in_a_log_group_that_is_lost_for_over_ten_minutes_stops_the_payout() {
-    assert!(
-        !refuse_in_outage(620_000, 600_000).0.contains(&Succeeded),
-        "paid after a refusal"
-    );
-}
-
-#[test]
-fn unconfirmed_refusal_is_silent_and_does_not_replace_a_confirmed_one() {
-    for (answer, expected) in [("hello", Parked), ("cancellation", Refused)] {
-        for has_outage in [false, true] {
-            let mut first = start_in_hold();
-            first.host.archive.is_unavailable = true;
-            first.wait_for_words("Anything else?");
-            first.hang_up(60_000);
-            let mut redial = start_redial(&first);
-            redial.host.archive.is_unavailable = has_outage;
-            assert_eq!(redial.take_turn("objection"), "Shall I cancel it?");
-            assert_eq!(redial.take_turn("no"), "I see.");
-            redial.say_sentence(answer);
-            redial.send_silence(2_000);
-            redial.host.archive.is_unavailable = false;
-            redial.close_call(CloseReason::CallerHungUp);
-            first.host.archive.is_unavailable = false;
-            assert_eq!(
-                first.close_call(CloseReason::CallerHungUp).last(),
-                Some(&expected),
-                "{answer} {has_outage}"
-            );
-        }
-    }
-}
-
-#[test]
-fn unconfirmed_refusal_of_a_redial_parks_a_payout_that_awaits_the_archive() {
-    for has_takeover in [false, true] {
-        let mut first = start_in_hold();
-        first.host.archive.is_unavailable = true;
-        first.wait_for_words("Anything else?");
-        first.hang_up(60_000);
-        let mut redial = start_redial(&first);
-        redial.host.archive.is_unavailable = true;
-        redial.take_turn("complaint");
-        redial.hang_up(5_000);
-        if has_takeover {
-            redial.host.take_over(true, true);
-        }
-        redial.host.archive.is_unavailable = false;
-        redial.close_call(CloseReason::CallerHungUp);
-        first.host.archive.is_unavailable = false;
-        assert_eq!(
-            first.close_call(CloseReason::CallerHungUp).last(),
-            Some(&Parked)
-        );
-        assert_eq!(first.count_requests("test_pay"), 0);
     }
 }
 
@@ -634,47 +399,16 @@ fn only_an_old_refusal_precedes_an_approval_that_is_parked_in_an_outage() {
 }
 
 #[test]
-fn cancellation_that_the_agent_ignores_parks_an_unsent_action() {
-    for (turns, expected) in [
-        (&["no cancel that do not pay it"][..], Parked),
-        (&["how long will it take", "i have changed my mind"], Parked),
-        (&["please stop the payment"], Parked),
-        (&["no cancel it"], Parked),
-        (&["no thanks"], Succeeded),
-        (&["no that is all"], Succeeded),
-        (&["please do not cancel it"], Succeeded),
-        (&["i could not stop the water"], Succeeded),
-        (&["i do not pay rent"], Succeeded),
-        (
-            &["i spoke too soon", "i had changed my mind but go on"],
-            Succeeded,
-        ),
-    ] {
-        for has_takeover in [false, true] {
-            let mut session = start_in_hold();
-            session.host.archive.is_unavailable = true;
-            session.wait_for_words("Anything else?");
-            turns.iter().for_each(|text| drop(session.take_turn(text)));
-            if has_takeover {
-                session.host.take_over(true, false);
-            }
-            session.host.archive.is_unavailable = false;
-            assert_eq!(session.settle_call(), [Delayed, expected], "{turns:?}");
-        }
-    }
-}
-
-#[test]
 fn later_refusal_of_the_same_call_follows_a_parked_request() {
     let mut session = start_call();
     session.host.archive.is_unavailable = true;
     session.take_turn("payout");
     session.say_sentence("yes");
-    session.wait_for_words("Anything else?");
-    session.take_turn("do not pay it");
+    session.wait_for_words("as soon as I can?");
+    session.take_turn("let me think");
     session.take_turn("cancellation");
     session.host.archive.is_unavailable = false;
-    assert_eq!(session.settle_call(), [Delayed, Parked, Refused]);
+    assert_eq!(session.settle_call(), [Parked, Refused]);
     assert!(
         !(session.iter_records())
             .any(|kind| matches!(kind, Kind::SequenceRead(read) if read.length > 0))

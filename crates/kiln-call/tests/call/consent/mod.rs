@@ -4,6 +4,7 @@ mod amount;
 mod answers;
 mod business_key;
 mod closed_line;
+mod deferral;
 mod dialogue;
 mod missing_audio;
 mod other_voice;
@@ -48,11 +49,6 @@ impl Agent for PayoutAgent {
         )
         .with_notification(build_action("test_notify"));
         match input.transcript.as_str() {
-            "" if input.is_closing() && input.results.is_empty() => {
-                Reply::new("").suspend_action(payout, consent)
-            }
-            "objection" => Reply::new("Shall I cancel it?").suspend_action(payout, consent),
-            "complaint" => Reply::new("Shall I cancel it?").request_closing_step(),
             _ if input.trigger() == Trigger::ActionResult => Reply::new("Anything else?"),
             "payout" | "please confirm the amount" => {
                 Reply::new("").request_consent(payout, consent)
@@ -70,11 +66,12 @@ impl Agent for PayoutAgent {
             }
             "listen" => Reply::new("Please go on.").accept_last_words(),
             "lookup" => Reply::new("One moment.").with_action(build_action("test_lookup")),
-            "i spoke too soon" => Reply::new("Do you still want it?").pause_release(),
             "question" => Reply::new("Shall I pay 2400 pounds?"),
             "yes" if input.has_heard_before_turn("pay 2400 pounds") => {
                 Reply::new("One moment.").with_action(payout.with_hold())
             }
+            "yes to the second offer" => Reply::new("One moment.")
+                .with_action(payout.with_idempotency_key("second offer").with_hold()),
             _ => Reply::new("I see."),
         }
     }

@@ -50,15 +50,10 @@ fn start_with_failing_tool() -> Session {
 fn takeovers_do_not_postpone_the_delay_notice() {
     let mut slow_tool = start_with_failing_tool();
     slow_tool.wait_until(Session::is_payout_released);
-    let mut unstored_release = start_in_hold();
-    unstored_release.host.archive.is_unavailable = true;
-    unstored_release.wait_until(|session| {
-        (session.iter_records()).any(|kind| matches!(kind, Kind::HoldCompleted(_)))
-    });
     let mut unstored_refusal = start_after_request();
     unstored_refusal.host.archive.is_unavailable = true;
     unstored_refusal.say_sentence("no");
-    for mut session in [slow_tool, unstored_release, unstored_refusal] {
+    for mut session in [slow_tool, unstored_refusal] {
         let wait_ms = measure_wait(&mut session, |session| has_status(session, Delayed));
         assert!((14_900..16_500).contains(&wait_ms), "{wait_ms} ms");
     }
@@ -92,21 +87,6 @@ fn new_owner_sends_one_request_after_the_retry_limit() {
     session.inject_fault(is_tool_response, 0, Delivery::Fail);
     session.host.take_over(true, false);
     assert_eq!(session.settle_call(), [ActionStatus::Succeeded]);
-}
-
-#[test]
-fn takeovers_do_not_postpone_the_retry_limit_of_an_action_sent_after_the_hang_up() {
-    let mut session = start_with_failing_tool();
-    session.host.archive.is_unavailable = true;
-    session.send_silence(4_000);
-    session.host.archive.is_unavailable = false;
-    assert!(!session.is_payout_released());
-    let minute_count = measure_minutes_until_parked(session);
-    assert_eq!(
-        minute_count,
-        Some(61),
-        "takeovers postponed the retry limit"
-    );
 }
 
 #[test]

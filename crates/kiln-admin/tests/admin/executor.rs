@@ -1,0 +1,272 @@
+//! The automatic execution of deferred actions.
+
+use std::sync::Mutex;
+
+use kiln_admin::detail::{ActionDetail, ActionState, ParkReason};
+use kiln_admin::{Decision, Error, Executor, ToolAttempt, ToolRunner};
+use kiln_protocol::dialogue::AgentId;
+use kiln_protocol::record::MissingCause;
+use kiln_protocol::sequence::{Append, EntryKind, Operator};
+use kiln_protocol::worker::{ToolResponse, ToolStatus, request};
+
+use crate::consent_call::ConsentCall;
+use crate::evidence::resolve_action;
+use crate::*;
+
+const POLICY: &str = "4821930775";
+
+/// Answers each payment with `status`, or without one is unreachable.
+struct Tools<'a> {
+    status: Option<ToolStatus>,
+    before_response: Box<dyn Fn() + Send + Sync + 'a>,
+    keys: Mutex<Vec<String>>,
+}
+
+impl Tools<'_> {
+    fn new(status: Option<ToolStatus>) -> Self {
+        Self {
+            status,
+            before_response: Box::new(|| {}),
+            keys: Mutex::default(),
+        }
+    }
+
+    /// Returns the idempotency keys of the payments, and the number of notifications.
+    fn summarize_requests(&self) -> (Vec<String>, usize) {
+        let keys = self.keys.lock().unwrap().clone();
+        let (notices, mut payments): (Vec<_>, _) =
+            keys.into_iter().partition(|key| key.ends_with("-notice"));
+        payments.sort();
+        (payments, notices.len())
+    }
+}
+
+impl ToolRunner for Tools<'_> {
+    fn connect(&self, _: &AgentId) -> Result<ToolAttempt<'_>, Error> {
+        let status = self.status.ok_or(std::io::Error::other("no worker"))?;
+        Ok(Box::new(move |request| {
+            let Some(request::Kind::Tool(request)) = request.kind else {
+                panic!("expected a tool request");
+            };
+            (self.before_response)();
+            self.keys.lock().unwrap().push(request.idempotency_key);
+            let status = if request.tool == "pay" {
+                status
+            } else {
+                ToolStatus::Succeeded
+            };
+            ToolResponse {
+                status: status.into(),
+                body: "{}".into(),
+                ..Default::default()
+            }
+        }))
+    }
+}
+
+fn build_call(claim: u64, age_minutes: u64) -> ConsentCall {
+    ConsentCall::new(claim, age_minutes, 900).set_policy(POLICY)
+}
+
+fn finish_deferred(fixture: &Fixture, call: &mut ConsentCall) -> String {
+    let id = call.finish_call(fixture, ActionStatus::Parked);
+    call.append_entries(fixture, &[EntryKind::Retraction]);
+    fixture.archive.add_deferred_call(call.id).unwrap();
+    id
+}
+
+fn defer_action(fixture: &Fixture, claim: u64) -> String {
+    finish_deferred(fixture, &mut build_call(claim, 60).defer_with(&["yes"]))
+}
+
+/// Archives a later call from the number of `caller`, with only `labels`.
+fn archive_later_call(fixture: &Fixture, caller: u64, labels: &[(&str, &str)]) {
+    let call = ConsentCall::new(caller, 30, 900).remove_dialogue();
+    (call.set_labels(labels)).finish_call(fixture, ActionStatus::Withdrawn);
+}
+
+fn run_passes(fixture: &Fixture, tools: &Tools) {
+    let mut executor = Executor::new(
+        fixture.open_admin("executor", Settings::default()),
+        "controller".into(),
+    );
+    for _ in 0..2 {
+        executor.run_pass(tools).unwrap();
+    }
+}
+
+fn read_action(admin: &Admin, id: &str) -> ActionDetail {
+    let call_id = id.split('-').next().unwrap().parse().unwrap();
+    admin.read_call(call_id).unwrap().actions.remove(0)
+}
+
+fn count_listed_calls(fixture: &Fixture) -> usize {
+    fixture.archive.list_deferred_calls().unwrap().len()
+}
+
+#[test]
+fn callers_on_one_policy_are_each_paid_once() {
+    let (fixture, admin) = create_admin(&[]);
+    let ids = Vec::from_iter((10..40).map(|claim| defer_action(&fixture, claim)));
+    let tools = Tools::new(Some(ToolStatus::Succeeded));
+    run_passes(&fixture, &tools);
+    let expected = Vec::from_iter((10..40).map(|claim| format!("offer-{claim}-900")));
+    assert_eq!(tools.summarize_requests(), (expected, 0));
+    assert_eq!(count_listed_calls(&fixture), 0);
+    let action = read_action(&admin, &ids[0]);
+    assert_eq!(action.state, ActionState::Succeeded);
+    assert_eq!(action.audit[0].operator, "automatic executor");
+}
+
+#[test]
+fn only_a_later_call_that_may_concern_the_action_stops_it() {
+    for (caller, labels, is_paid) in [
+        (1, &[][..], false),
+        (1, &[("policy", POLICY), ("claim", "claim-2")], false),
+        (2, &[("claim", "claim-1")], false),
+        (2, &[("policy", POLICY)], false),
+        (2, &[("policy", POLICY), ("claim", "claim-2")], true),
+        (2, &[("policy", "1111111111")], true),
+        (2, &[], true),
+    ] {
+        let (fixture, admin) = create_admin(&[]);
+        let id = defer_action(&fixture, 1);
+        archive_later_call(&fixture, caller, labels);
+        let tools = Tools::new(Some(ToolStatus::Succeeded));
+        run_passes(&fixture, &tools);
+        let (payments, notification_count) = tools.summarize_requests();
+        assert_eq!(
+            (payments.len(), notification_count),
+            (is_paid.into(), (!is_paid).into()),
+            "{caller} {labels:?}"
+        );
+        assert_eq!(read_action(&admin, &id).is_sent, is_paid);
+        assert_eq!(count_listed_calls(&fixture), 0);
+    }
+}
+
+#[test]
+fn record_and_listing_do_not_replace_the_evidence() {
+    for mut call in [
+        build_call(1, 60).defer_with(&["yes", "better sit on it until monday"]),
+        build_call(1, 60)
+            .defer_with(&["yes"])
+            .add_missing_audio(MissingCause::Platform),
+        build_call(1, 60).defer_with(&[]),
+        build_call(1, 60).say_turns(&["yes"]),
+        build_call(1, 25 * 60).defer_with(&["yes"]),
+    ] {
+        let (fixture, _) = create_admin(&[]);
+        finish_deferred(&fixture, &mut call);
+        let tools = Tools::new(Some(ToolStatus::Succeeded));
+        run_passes(&fixture, &tools);
+        assert_eq!(tools.summarize_requests().0, [""; 0]);
+        assert_eq!(count_listed_calls(&fixture), 0);
+    }
+}
+
+#[test]
+fn decision_of_an_operator_ends_the_executors_work() {
+    for decision in [Decision::Dismiss, Decision::Execute] {
+        let (fixture, admin) = create_admin(&[]);
+        let id = defer_action(&fixture, 1);
+        assert_eq!(
+            read_action(&admin, &id).park_reason,
+            Some(ParkReason::ReleaseNotStored)
+        );
+        resolve_action(&admin, &id, decision, false).unwrap();
+        let tools = Tools::new(Some(ToolStatus::Succeeded));
+        run_passes(&fixture, &tools);
+        assert_eq!(tools.summarize_requests(), (vec![], 0));
+        assert_eq!(count_listed_calls(&fixture), 0);
+    }
+}
+
+#[test]
+fn call_that_only_the_second_check_finds_retracts_the_release() {
+    let (fixture, admin) = create_admin(&[]);
+    let id = [1, 2].map(|claim| defer_action(&fixture, claim))[1].clone();
+    let mut tools = Tools::new(Some(ToolStatus::Succeeded));
+    // The first payment follows the snapshot of the second action's first check.
+    let once = std::sync::Once::new();
+    tools.before_response = Box::new(|| once.call_once(|| archive_later_call(&fixture, 2, &[])));
+    run_passes(&fixture, &tools);
+    assert_eq!(tools.summarize_requests(), (vec!["offer-1-900".into()], 1));
+    let entries = fixture.archive.read_sequence("claim-2").unwrap();
+    let kinds = Vec::from_iter(entries[2..].iter().map(|entry| entry.kind()));
+    assert_eq!(kinds, [EntryKind::Release, EntryKind::Retraction]);
+    assert!(!read_action(&admin, &id).is_sent);
+    resolve_action(&admin, &id, Decision::Dismiss, false).unwrap();
+    drop(tools);
+}
+
+#[test]
+fn failing_tool_gets_one_request_a_pass_and_a_rejection_is_notified() {
+    for (status, expected_counts, sent_count, listed_count) in [
+        (None, (0, 0), 0, 5),
+        (Some(ToolStatus::Retry), (2, 0), 2, 5),
+        (Some(ToolStatus::Rejected), (5, 5), 5, 0),
+    ] {
+        let (fixture, admin) = create_admin(&[]);
+        let ids = [1, 2, 3, 4, 5].map(|claim| defer_action(&fixture, claim));
+        let tools = Tools::new(status);
+        run_passes(&fixture, &tools);
+        let (payments, notification_count) = tools.summarize_requests();
+        assert_eq!(
+            (payments.len(), notification_count),
+            expected_counts,
+            "{status:?}"
+        );
+        assert_eq!(
+            ids.iter()
+                .filter(|id| read_action(&admin, id).is_sent)
+                .count(),
+            sent_count
+        );
+        assert_eq!(count_listed_calls(&fixture), listed_count);
+    }
+}
+
+#[test]
+fn release_of_a_crashed_attempt_is_used_after_a_resend_and_never_retracted() {
+    for has_later_call in [false, true] {
+        let (fixture, admin) = create_admin(&[]);
+        let id = defer_action(&fixture, 1);
+        let mut entry = fixture.archive.read_sequence("claim-1").unwrap().remove(0);
+        entry.set_kind(EntryKind::Release);
+        (entry.operator, entry.execution_id) = (Some(Operator::default()), Some(1));
+        let release = Append {
+            business_key: "claim-1".into(),
+            entry,
+            ..Default::default()
+        };
+        fixture.archive.append_to_sequence(&release).unwrap();
+        if has_later_call {
+            archive_later_call(&fixture, 1, &[]);
+        }
+        let tools = Tools::new(Some(ToolStatus::Succeeded));
+        run_passes(&fixture, &tools);
+        assert_eq!(
+            tools.summarize_requests().0.len(),
+            usize::from(!has_later_call)
+        );
+        let entries = fixture.archive.read_sequence("claim-1").unwrap();
+        assert_eq!(
+            entries
+                .iter()
+                .any(|entry| entry.kind() == EntryKind::Resend),
+            !has_later_call
+        );
+        assert!(read_action(&admin, &id).is_sent);
+    }
+}
+
+#[test]
+fn lease_keeps_other_executors_idle() {
+    let (fixture, _) = create_admin(&[]);
+    defer_action(&fixture, 1);
+    assert!(Executor::acquire_lease(&fixture.archive, "other").unwrap());
+    let tools = Tools::new(Some(ToolStatus::Succeeded));
+    run_passes(&fixture, &tools);
+    assert_eq!(tools.summarize_requests(), (vec![], 0));
+}
