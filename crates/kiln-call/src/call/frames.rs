@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiln_audio::detector::Activity;
+use kiln_audio::pitch::measure_pitch_hz;
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::AnswerKind;
 use kiln_protocol::frame::{CallerFrame, SILENCE};
@@ -291,11 +292,13 @@ impl Call {
                 self.silence
                     .note_unrecognized_sound(utterance.sound_end_frame);
             }
-            let voice = Some(Voice {
+            let is_speech = !(utterance.words.is_empty() || utterance.is_keypad || is_backchannel);
+            let voice = is_speech.then(|| Voice {
                 peak_level: utterance.extent.peak_level.into(),
-                pitch_hz: utterance.pitch_hz,
-            })
-            .filter(|_| !(utterance.words.is_empty() || utterance.is_keypad || is_backchannel));
+                pitch_hz: (self.consents.needs_pitch())
+                    .then(|| measure_pitch_hz(&utterance.audio))
+                    .flatten(),
+            });
             let finalized = UtteranceFinalized {
                 first_frame: utterance.first_frame,
                 end_frame: utterance.logged_end_frame,

@@ -141,6 +141,11 @@ impl Consents {
         })
     }
 
+    /// Returns whether the next utterance is an answer, or one of those that answers are compared with.
+    pub fn needs_pitch(&self) -> bool {
+        self.caller_voice.needs_reference() || self.iter_deciding().next().is_some()
+    }
+
     /// Returns whether the caller can object to an approval while templates speak.
     pub fn is_in_hold(&self) -> bool {
         self.find_controlling().is_some() && self.pending.iter().any(PendingConsent::was_approved)

@@ -4,36 +4,49 @@ use std::collections::VecDeque;
 
 use kiln_protocol::record::Voice;
 
-const MAX_VOICE_COUNT: usize = 9;
+const MAX_VALUE_COUNT: usize = 9;
+/// Pitch takes 22 µs to measure, so only this many utterances at the start of a call have it, and the answers to requests.
+const REFERENCE_UTTERANCE_COUNT: usize = 5;
 /// 10 dB.
 const MAX_LEVEL_DIFFERENCE: u32 = 20;
 const MAX_PITCH_PERCENT: u32 = 150;
 
 #[derive(Debug, Default)]
-pub(crate) struct CallerVoice(VecDeque<Voice>);
+pub(crate) struct CallerVoice {
+    levels: VecDeque<u32>,
+    pitches_hz: VecDeque<u32>,
+}
 
 impl CallerVoice {
     pub fn add_voice(&mut self, voice: Voice) {
-        if self.0.len() == MAX_VOICE_COUNT {
-            self.0.pop_front();
+        for (values, value) in [
+            (&mut self.levels, Some(voice.peak_level)),
+            (&mut self.pitches_hz, voice.pitch_hz),
+        ] {
+            values.extend(value);
+            values.drain(..values.len().saturating_sub(MAX_VALUE_COUNT));
         }
-        self.0.push_back(voice);
+    }
+
+    pub fn needs_reference(&self) -> bool {
+        self.levels.len() < REFERENCE_UTTERANCE_COUNT
     }
 
     pub fn differs_from(&self, voice: Voice) -> bool {
-        let level = self.find_median(|voice| Some(voice.peak_level));
-        let pitches_hz = self.find_median(|voice| voice.pitch_hz).zip(voice.pitch_hz);
-        level.is_some_and(|level| level.abs_diff(voice.peak_level) > MAX_LEVEL_DIFFERENCE)
+        let pitches_hz =
+            (voice.pitch_hz).and_then(|pitch_hz| Some((pitch_hz, find_median(&self.pitches_hz)?)));
+        find_median(&self.levels)
+            .is_some_and(|level| level.abs_diff(voice.peak_level) > MAX_LEVEL_DIFFERENCE)
             || pitches_hz.is_some_and(|(left, right)| {
                 100 * left.max(right) > MAX_PITCH_PERCENT * left.min(right)
             })
     }
+}
 
-    fn find_median(&self, get_value: impl Fn(&Voice) -> Option<u32>) -> Option<u32> {
-        let mut values: Vec<_> = self.0.iter().filter_map(get_value).collect();
-        values.sort_unstable();
-        values.get(values.len() / 2).copied()
-    }
+fn find_median(values: &VecDeque<u32>) -> Option<u32> {
+    let mut values = Vec::from(values.clone());
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
 }
 
 #[cfg(test)]

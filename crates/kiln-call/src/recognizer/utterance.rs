@@ -1,9 +1,8 @@
-//! One sound of the caller, kept with its audio until an `asr` stream returns its final transcript.
+//! One sound of the caller, kept with its audio until its final transcript is logged.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use kiln_audio::pitch::measure_pitch_hz;
 use kiln_protocol::record::{PlayoutPosition, Word};
 use kiln_protocol::worker::Transcript;
 use kiln_protocol::{Audio, Timestamp, UNKNOWN_WORD};
@@ -72,8 +71,6 @@ pub(crate) struct Utterance {
     pub may_be_speech: bool,
     /// A final transcript had a question mark.
     pub is_question: bool,
-    /// Set with the final transcript, if that has words.
-    pub pitch_hz: Option<u32>,
     /// New streams start here, because finals cover the earlier frames.
     stream_start_frame: u32,
     /// The number of `words` before `stream_start_frame`.
@@ -107,7 +104,6 @@ impl Utterance {
             frames_since_playout: u32::MAX,
             may_be_speech: false,
             is_question: false,
-            pitch_hz: None,
             stream_start_frame: first_frame,
             settled_word_count: 0,
             lost_frames: Vec::new(),
@@ -242,10 +238,6 @@ impl Utterance {
         } else {
             self.progress = Progress::Final;
             self.may_be_speech = !is_complete || (!has_words && transcript.has_speech.is_none());
-            let audio = std::mem::take(&mut self.audio);
-            if !self.words.is_empty() {
-                self.pitch_hz = measure_pitch_hz(&audio);
-            }
         }
     }
 

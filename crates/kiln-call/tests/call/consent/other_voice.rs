@@ -115,6 +115,23 @@ fn voice_at_another_pitch_cannot_approve() {
     }
 }
 
+#[test]
+fn pitch_is_measured_only_at_the_start_of_a_call_and_in_an_answer() {
+    let mut session = start_call();
+    session.listen_to_reply();
+    for word in ["hello"; 11].into_iter().chain(["payout"]) {
+        say_voiced_word(&mut session, word, 210, SAWTOOTH);
+        session.listen_to_reply();
+    }
+    say_voiced_word(&mut session, "yes", 115, SAWTOOTH);
+    assert_ne!(session.settle_call(), [Succeeded]);
+    let voices = session.iter_records().filter_map(|kind| match kind {
+        Kind::UtteranceFinalized(utterance) => utterance.voice,
+        _ => None,
+    });
+    assert_eq!(voices.filter(|voice| voice.pitch_hz.is_some()).count(), 6);
+}
+
 /// Only the spectrum differs from the caller's.
 #[test]
 #[should_panic(expected = "another speaker approved the payout")]
