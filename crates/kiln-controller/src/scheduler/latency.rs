@@ -32,13 +32,22 @@ pub(super) struct Quantiles {
 
 impl Quantiles {
     /// Returns when to hedge a request that starts at `now` and is late after `deadline`.
-    ///
-    /// Most requests respond before the last time at which a hedge would probably meet the deadline,
-    /// so the hedge waits until then. One that cannot meet a deadline only replaces a stalled request.
     pub fn compute_hedge_time(self, deadline: Option<Timestamp>, now: Timestamp) -> Timestamp {
-        match deadline.filter(|deadline| self.can_meet_deadline(*deadline, now)) {
-            Some(deadline) => (deadline - self.hedge_lead).max(now),
-            None => now + self.late,
+        let Some(deadline) = deadline.filter(|deadline| self.can_meet_deadline(*deadline, now))
+        else {
+            // A hedge can only replace a stalled request.
+            return now + self.late;
+        };
+        // The last time at which a hedge would probably meet the deadline.
+        let last_time = deadline - self.hedge_lead;
+        if now + self.late < deadline {
+            // Only an unusually slow request misses this deadline.
+            last_time.max(now + self.slow)
+        } else if last_time <= now + self.median {
+            // Most requests would be hedged then anyway, and an earlier hedge has a better chance.
+            now
+        } else {
+            last_time
         }
     }
 
@@ -113,6 +122,38 @@ impl LatencyWindow {
                 slow: select(SLOW_QUANTILE),
                 late: select(1.0 - LATE_SHARE),
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedge_time_depends_on_the_time_to_the_deadline() {
+        let [lower_quartile, median, hedge_lead, slow, late] =
+            [100, 140, 170, 240, 390].map(Duration::from_millis);
+        let quantiles = Quantiles {
+            lower_quartile,
+            median,
+            hedge_lead,
+            slow,
+            late,
+        };
+        let now = Timestamp::from_millis(5_000);
+        for (deadline_ms, expected_ms) in [
+            (None, 390),
+            (Some(90), 390),
+            (Some(100), 0),
+            (Some(310), 0),
+            (Some(350), 180),
+            (Some(400), 240),
+            (Some(1_000), 830),
+        ] {
+            let deadline = deadline_ms.map(|delay_ms| now + Duration::from_millis(delay_ms));
+            let delay = quantiles.compute_hedge_time(deadline, now) - now;
+            assert_eq!(delay.as_millis(), expected_ms, "deadline {deadline_ms:?}");
         }
     }
 }
