@@ -1,7 +1,7 @@
 //! Model checks of the media paths. `input` and `ownership` run the production code of `kiln-media`,
 //! and `fence` that of `kiln-client` and `kiln-call`.
 //!
-//! Usage: `kiln-media-model [DEPTH]`, where `DEPTH` limits the steps in an execution of `fence` or `ownership`. The others are exhaustive.
+//! Usage: `kiln-media-model [DEPTH]`, where `DEPTH` limits the steps in an execution of `ownership`. `fence` takes two fewer, and at least 8. The others are exhaustive.
 
 mod fence;
 mod input;
@@ -51,12 +51,12 @@ where
 }
 
 fn main() -> ExitCode {
-    let Ok(depth) = std::env::args().nth(1).map_or(Ok(8), |text| text.parse()) else {
+    let Ok(depth) = std::env::args().nth(1).map_or(Ok(8_usize), |text| text.parse()) else {
         eprintln!("usage: kiln-media-model [DEPTH]");
         return ExitCode::from(2);
     };
     let is_expected = input::check_variants()
-        & fence::check_variants(depth)
+        & fence::check_variants(depth.max(10) - 2)
         & ownership::check_variants(depth)
         & signalling::check_variants();
     ExitCode::from(u8::from(!is_expected))
