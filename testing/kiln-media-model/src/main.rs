@@ -51,7 +51,10 @@ where
 }
 
 fn main() -> ExitCode {
-    let Ok(depth) = std::env::args().nth(1).map_or(Ok(8_usize), |text| text.parse()) else {
+    let Ok(depth) = std::env::args()
+        .nth(1)
+        .map_or(Ok(8_usize), |text| text.parse())
+    else {
         eprintln!("usage: kiln-media-model [DEPTH]");
         return ExitCode::from(2);
     };
