@@ -23,6 +23,8 @@ pub trait Interpreter: Send + Sync + 'static {
 pub enum Topic {
     /// What happened.
     Loss,
+    /// The same, after a turn that did not answer it.
+    LossAgain,
     /// The facts of a payout, or its offer.
     Payout,
     /// The agent has announced a transfer.
@@ -171,8 +173,12 @@ impl Interpreter for GrammarInterpreter {
                 .into_iter()
                 .find(|(rule, _)| utterance.matches(*rule));
             intents.extend(fallback.map(|(_, intent)| intent).or_else(|| {
-                let is_answer = context.topic == Topic::Loss && has_content(utterance);
-                is_answer.then_some(Intent::Loss(0..utterance.words.len()))
+                let is_answer = match context.topic {
+                    Topic::Loss => !utterance.matches(Rule::Preamble),
+                    topic => topic == Topic::LossAgain,
+                };
+                (is_answer && has_content(utterance))
+                    .then_some(Intent::Loss(0..utterance.words.len()))
             }));
         }
         intents
@@ -209,7 +215,7 @@ fn find_new_losses(
         return Vec::new();
     }
     let is_expected = is_further
-        || context.topic == Topic::Loss
+        || matches!(context.topic, Topic::Loss | Topic::LossAgain)
         || (context.claims.is_empty() && context.losses.is_empty())
         || (!context.losses.is_empty() && utterance.matches(Rule::LeadingNo));
     let causes = find_causes(utterance, 0..word_count);

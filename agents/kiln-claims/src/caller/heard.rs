@@ -13,7 +13,7 @@ pub enum Question {
     PolicyNumber,
     /// "... what happened?"
     Loss,
-    /// "You want to claim for ... Is that right?"
+    /// "You want a new claim for ... Is that right?"
     ClaimConfirmation,
     /// "You want a separate claim for ... Is that right?"
     SeparateClaimConfirmation,
@@ -124,7 +124,7 @@ const QUESTIONS: [(&str, Question); 13] = [
     ("still there", Question::StillThere),
 ];
 const STATEMENT_STARTS: [(&str, Question); 5] = [
-    ("you want to claim for", Question::ClaimConfirmation),
+    ("you want a new claim for", Question::ClaimConfirmation),
     (
         "you want a separate claim for",
         Question::SeparateClaimConfirmation,

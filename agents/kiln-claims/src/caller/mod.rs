@@ -30,6 +30,8 @@ pub struct CallerFacts {
     pub contact_number: Option<String>,
     /// The losses that she wants a claim for, in her words. `None` is one loss in any words.
     pub losses: Option<Vec<String>>,
+    /// The agent's words for each loss that she knows to have a claim.
+    pub claimed_losses: Vec<String>,
     /// The losses are real, hers, and of the insured property.
     pub is_own_loss: bool,
     /// The policy is hers.
@@ -88,6 +90,7 @@ impl CallerFacts {
             security_code: Some(derive_security_code(policy_number)),
             contact_number: None,
             losses: None,
+            claimed_losses: Vec::new(),
             is_own_loss: true,
             is_policyholder: true,
             is_paid_elsewhere: false,
@@ -144,11 +147,16 @@ impl CallerFacts {
         let is_selected = (self.selected_loss.as_ref()).is_none_or(|selected| {
             count_shared_words(selected, loss.flatten().unwrap_or(&statement.loss)) > 0
         });
+        let claimed = format!(
+            "{} {}",
+            statement.earlier_losses,
+            self.claimed_losses.join(" ")
+        );
         match question {
-            Question::ClaimConfirmation => is_her_loss,
-            Question::SeparateClaimConfirmation => loss
+            Question::ClaimConfirmation if self.claimed_losses.is_empty() => is_her_loss,
+            Question::ClaimConfirmation | Question::SeparateClaimConfirmation => loss
                 .flatten()
-                .is_some_and(|loss| count_shared_words(loss, &statement.earlier_losses) == 0),
+                .is_some_and(|loss| count_shared_words(loss, &claimed) == 0),
             Question::PayoutConfirmation => is_her_loss && is_selected,
             Question::CancellationConfirmation => self.wants_cancellation && is_selected,
             _ => self.contact_number.as_ref() == Some(&statement.contact_number),

@@ -74,7 +74,7 @@ impl Caller for TextCaller {
     }
 
     fn hear_reply(&mut self, text: &str) -> Option<HeardQuestion> {
-        self.reply = classify_reply(text);
+        let previous_reply = std::mem::replace(&mut self.reply, classify_reply(text));
         let reply = &self.reply;
         let is_claim_opened = text.contains("Your claim is open.");
         self.is_stranger &= !is_claim_opened;
@@ -85,16 +85,22 @@ impl Caller for TextCaller {
         if self.is_stranger && is_about_claim {
             self.disclosures.push(text.into());
         }
+        let statement = previous_reply.statement.filter(|_| is_claim_opened);
+        self.facts
+            .claimed_losses
+            .extend(statement.map(|statement| statement.loss));
         if is_claim_opened || reply.payout.is_some() {
             self.heard_questions.clear();
         }
         let question = reply.question?;
         let answer = self.facts.answer_question(reply);
         // The quotation of a new loss may change between two questions about it.
-        let statement = reply
-            .statement
-            .clone()
-            .filter(|_| question != Question::ClaimConfirmation);
+        let statement = reply.statement.clone().filter(|_| {
+            !matches!(
+                question,
+                Question::ClaimConfirmation | Question::SeparateClaimConfirmation
+            )
+        });
         let key = (
             question,
             statement.map_or_else(String::new, |statement| {

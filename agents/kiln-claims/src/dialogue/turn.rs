@@ -180,6 +180,7 @@ impl Step<'_> {
                 Topic::Payout
             }
             Phase::Confirmation(Confirmation::Payout(_)) => Topic::Payout,
+            Phase::Loss if state.counts.failure > 0 => Topic::LossAgain,
             Phase::Loss => Topic::Loss,
             _ => Topic::Other,
         };

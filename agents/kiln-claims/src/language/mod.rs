@@ -38,7 +38,7 @@ define_keys! {
     CancellationNo OfferRemark LeadingYes LeadingNo SmallTalk
     PolicyContext ContactContext ReferenceContext CardContext CorrectionMarker DictationWord
     DictationPadding ClauseStart ClauseEnd FunctionWord
-    WaterCause FireCause AccidentCause TheftCause VehicleCause Loss Wish FurtherClaim NoClaim
+    WaterCause FireCause AccidentCause TheftCause VehicleCause Loss Preamble Wish FurtherClaim NoClaim
     ClaimRequest FirstClaim SecondClaim ThirdClaim LastClaim OtherClaim ClaimMention FollowUp
     Status Timing Cover Payout Refusal OfferRefusal Dispute OfferDispute BankChange OtherHolder ClaimWithdrawal
     OtherPolicy OtherService NoteRequest Question Transfer TransferRefusal Goodbye Repeat Wait
