@@ -1,0 +1,80 @@
+# Where the time goes at full size
+
+**Question.** On loopback, 40,000 calls meet every goal. What do ordinary virtual machines add, and does the number of calls set a limit?
+
+Each figure is from one run. Limits are counted or estimated. [Noisy machines](noisy-machines.md) has the tools that reproduce these runs' faults on one machine.
+
+## Baseline, at `e43f86a1`
+
+`peak` with mutual TLS on 243 virtual machines of 3 or 4 cores: 88 gateways (40 in zone 0), 24 controllers, 24 log replicas, 18 machines
+with 3,042 workers, 9 stand-ins for S3, and 80 generators. Packets crossed software tunnels, which took 0.5 to 1.4 cores of each machine.
+The hypervisors stole 7% of the median machine's CPU, 24% at the 90th percentile and 56% at worst. The machines' speeds differ by up to a factor of two.
+
+In each run 7 to 17 generators were late or dropped packets, so **all three were invalid** by the rule of the time. Only the last row leaves them out.
+
+| | 40,000 SIP calls | The same, zone 0 frozen from 55 to 80 s | 100,000 native calls, 7,584 workers |
+|---|---|---|---|
+| Voice-to-voice p50, p90, p99 in ms | 572, 706, 4,739 | In the fault: 673, 3,416, infinite | 567, 693, 4,735 |
+| Stutter | 19.8% | In the fault: 75% | 19.5% |
+| Dropped calls | 0 | 3,282 | 0 |
+| Takeovers; changes of gateway | 23,686; 1,010 | 67,637; 32,893 | 83,633 takeovers |
+| Approvals paid | 99.6% | 99.4% | 94.1% |
+| Cores of gateways, controllers, log, workers | 27.7, 11.4, 8.6, 14.2 | 25.8, 11.6, 8.6, 13.7 | 0, 29.3, 24.5, 34.8 |
+| `frames_lost`, `stale_audio`, `talk_overs`, `actions_uncommitted` | 105, 53, 29, 0 | 14, 604, 176, 6 | None |
+
+The frozen zone was killed afterwards, which excused 1,120,753 frames. At 100,000 calls, sequence requests were retried 188,612 times, and nearly all unpaid approvals ended up parked.
+
+CPU grows in proportion to the calls up to 100,000. So their number is no limit; short pauses and failovers are.
+
+### One turn
+
+Median milliseconds after the caller's last word, in virtual time. The log, playout and loopback add 6 to 16 ms. The limit is that of the best
+single turn policy for the reference profile, at 0.4% cut-offs and 4% early starts.
+
+| Turn | Final transcript | First words | First audio | Wait ends | Heard | Limit | Turns that the wait decides |
+|---|---|---|---|---|---|---|---|
+| Typical | 275 | 356 | 487 | 300 | 499 | 480 | 14% |
+| p90 | 275 | 298 | 420 | 620 | 629 | 624 | 83% |
+| Slowest 1% | 274 | 3,955 | 4,381 | 4,720 | 4,725 | 1,904 | 98% |
+
+The typical turn waits for the models, and the slow ones for the policy. The machines added about 75 ms to p50 and p90.
+
+### The machines
+
+The median machine of each role without a fault, in percent of one core. For the rest of the time it waited for input.
+
+| Role | Computing | Kernel, mostly sockets | Waiting for a core | Disk |
+|---|---|---|---|---|
+| Gateway | 11 | 21 | 6 | |
+| Controller | 36 | 15 | 20 | |
+| Log replica | 22 | 14 | 4 | 71 MB/s, busy 12% of the time |
+| 169 workers | 62 | 17 | 127 | |
+
+| For each call's 20 ms | Workers | Controller | Log | SIP gateway |
+|---|---|---|---|---|
+| Measured on one machine, µs | 4.9 | 3.7 | 2.9 | 8.4 |
+| Limit, µs | 1.2 | 1.4 | 0.9 | 6.0 with sockets |
+
+A call wrote 54.9 kB a second to disk: 40.0 of entries, 12.5 of archive, 1.6 of checkpoints and 0.8 of padding.
+
+### The loss of a zone
+
+| Time from the fault until | Half | 90% | All | Why the last were last |
+|---|---|---|---|---|
+| A surviving gateway has its final load | 2 s | 13 s | 14 s | 25 of the 48 took the first 23,779 calls, and about 5,700 of these moved again from 5.5 s on |
+| A call has its new leg | 0.9 s | 9.4 s | 33 s | The same second moves |
+| The caller hears the agent again | 2.0 s | 4.8 s | 9.1 s at p99 | Saturated controllers were over 80 ms late, so no audio passed the fence |
+
+A surviving controller's loop ran for 78% of the time, and waited for a core for another 14%. The limit is about 0.75 s: on an idle machine,
+detection took 0.55 s and the new leg had audio at 0.73 s.
+
+### Causes
+
+| Finding | Cause |
+|---|---|
+| Half of the stutter, and the takeovers | Audio left the controller only 40 ms ahead, behind a fence of 80 ms, and 160 ms of silence marked a controller as down |
+| The other half | The gateway's own pauses |
+| Dropped calls | The fence again, once controllers were saturated |
+| Saturated survivors | A moved call's frames took the slow path for up to 65 s, which was 26% of the controllers' user time |
+| `actions_uncommitted` | Kiln's fault: an announcement counted as heard when it was sent, so a late one shortened the time to object |
+| `stale_audio`, `talk_overs`, `frames_lost` | See [noisy machines](noisy-machines.md#the-verdict) |
