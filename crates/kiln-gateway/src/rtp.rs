@@ -93,7 +93,7 @@ pub struct RtpParameters {
     pub(crate) sends_all_silence: bool,
     pub(crate) confirmed_source: Option<ConfirmedSource>,
     /// Frames of silence fill the pauses in the agent's audio.
-    pub(crate) sends_silence: bool,
+    pub sends_silence: bool,
 }
 
 impl RtpParameters {

@@ -12,7 +12,7 @@ use kiln_bench::transport::{
     CallKey, Disconnection, Transport, TransportEvent, TransportEventKind,
 };
 use kiln_client::CallCredentials;
-use kiln_gateway::core::LegOutcome;
+use kiln_gateway::core::{LegId, LegOutcome};
 use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{Audio, FRAME_BYTES, Timestamp, ZONE_COUNT};
 use rand::Rng;
@@ -55,7 +55,7 @@ struct Call {
     /// The highest CSeq received.
     sequence: u32,
     reporter: Option<Reporter>,
-    transit_meter: TransitMeter,
+    transit_meters: BTreeMap<LegId, TransitMeter>,
 }
 
 #[derive(Default)]
@@ -167,7 +167,8 @@ impl Carrier<'_, '_> {
                     .and_then(|header| header.get_rtp_time())
                     .and_then(|rtp_time| {
                         let has_audio = audio.is_some_and(|audio| audio != SILENCE);
-                        (call.transit_meter).handle_packet(arrived_at, rtp_time, has_audio)
+                        (call.transit_meters.entry(leg.id).or_default())
+                            .handle_packet(arrived_at, rtp_time, has_audio)
                     });
                 self.state
                     .events
@@ -422,7 +423,7 @@ impl Transport for Carrier<'_, '_> {
             reported_gateways: Vec::new(),
             sequence: 0,
             reporter: None,
-            transit_meter: TransitMeter::default(),
+            transit_meters: BTreeMap::new(),
         };
         self.state.calls.insert(0, call);
         self.request_leg(0, zone, 1);

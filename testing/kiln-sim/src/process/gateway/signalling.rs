@@ -251,11 +251,19 @@ impl Signalling {
         let (session, index) = (self.sessions.get(&leg.id)?, gateway.find_call(leg.id)?);
         let (socket, now) = (session.socket.clone(), context.now);
         if self.is_sip {
-            let parameters = RtpParameters::for_plain_audio(
+            let mut parameters = RtpParameters::for_plain_audio(
                 CARRIER_ADDRESS,
                 session.phase != Phase::Invited,
                 session.sequence > 0,
             );
+            // The checker needs the packets to measure a network's delay. Otherwise they only cost time.
+            let has_network = context
+                .environment
+                .scenario
+                .workload
+                .carrier_network
+                .is_some();
+            parameters.sends_silence = has_network && session.phase != Phase::Copying;
             gateway.configure_rtp(now, context.unix_ms, index, Arc::new(socket), parameters);
         } else {
             gateway.attach_stream(
