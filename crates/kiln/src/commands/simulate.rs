@@ -97,9 +97,17 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let Some(seed) = summary.failed_seeds.iter().min() else {
         return Ok(ExitCode::SUCCESS);
     };
+    let flags = [
+        (stress_gateways, " --stress-gateways"),
+        (noisy_machines, " --noisy-machines"),
+    ];
+    let flags: String = (flags
+        .iter()
+        .filter_map(|(is_set, flag)| is_set.then_some(*flag)))
+    .collect();
     writeln!(
         output,
-        "Replay the first failure: kiln simulate --first-seed {seed} --seeds 1 --trace"
+        "Replay the first failure: kiln simulate{flags} --first-seed {seed} --seeds 1 --trace"
     )?;
     Ok(ExitCode::FAILURE)
 }

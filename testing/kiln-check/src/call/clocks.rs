@@ -81,21 +81,18 @@ impl CallCheck<'_> {
             })
             .last();
         let feed = started_leg.unwrap_or(self.log.frames.get_leg(previous_index));
-        let feed_time = map_clock(record.client_clock_us, feed, offsets);
+        let feed_time = map_clock(record.client_clock_us, feed, offsets)?;
         let is_beside_frames = |time: &Timestamp| (earliest_time..=latest_time).contains(time);
         // Inside a leg, a backlog makes the clock later than the frames.
-        let is_in_backlog = |time: &Timestamp| {
-            let last_time = self.map_read_time(self.log.frames.len().saturating_sub(1), offsets);
-            self.log.frames.get_leg(record.frame_count) == feed
-                && (earliest_time..=last_time.unwrap_or_default()).contains(time)
-        };
-        (feed_time.filter(|time| is_beside_frames(time) || is_in_backlog(time))).or_else(|| {
-            (offsets.keys())
-                .filter_map(|leg| map_clock(record.client_clock_us, *leg, offsets))
-                .filter(is_beside_frames)
-                .min()
-                .or(feed_time)
-        })
+        let last_time = self.map_read_time(self.log.frames.len().saturating_sub(1), offsets);
+        let is_in_backlog = self.log.frames.get_leg(record.frame_count) == feed
+            && (earliest_time..=last_time.unwrap_or(Timestamp::MAX)).contains(&feed_time);
+        if is_beside_frames(&feed_time) || is_in_backlog {
+            return Some(feed_time);
+        }
+        let times =
+            (offsets.keys()).filter_map(|leg| map_clock(record.client_clock_us, *leg, offsets));
+        times.filter(is_beside_frames).min().or(Some(feed_time))
     }
 }
 

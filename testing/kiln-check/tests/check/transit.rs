@@ -5,9 +5,10 @@ use std::time::Duration;
 use kiln_check::Exemption::{FramesHeldInTransit, FramesInLatePackets, SpeechHeldInTransit};
 use kiln_check::ViolationKey::{FramesLost, StaleAudio, TalkOvers};
 use kiln_check::{PacketTransit, Transport, WordKind};
+use kiln_protocol::Epoch;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{LatePacket, LegStarted};
+use kiln_protocol::record::{EpochRaised, LatePacket, LegStarted};
 
 use crate::history::*;
 use crate::violations::assert_key_on;
@@ -223,4 +224,23 @@ fn time_to_silence_counts_from_the_decision_to_stop() {
         findings.timings.stops_to_silence,
         [Duration::from_millis(40)]
     );
+}
+
+#[test]
+fn cancellation_on_a_leg_without_audio_is_not_timed_by_another_legs_clock() {
+    // From frame 900, the call is on a gateway that receives nothing, and whose clock is 6 s behind.
+    assert_key_on(Transport::Carrier, None, |history| {
+        history.lose_frames(900..FRAME_COUNT);
+        for frame in &mut history.logged_frames[900..] {
+            (frame.leg, frame.sequence) = (1, frame.sequence - 900);
+            frame.client_clock_us -= 6_000_000;
+        }
+        let raised = EpochRaised {
+            epoch: Epoch::new(1, 3),
+            ..Default::default()
+        };
+        history.add_record(910, Kind::EpochRaised(raised));
+        history.records.last_mut().unwrap().client_clock_us -= 6_000_000;
+        history.records.sort_by_key(|record| record.frame_count);
+    });
 }
