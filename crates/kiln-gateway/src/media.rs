@@ -45,6 +45,11 @@ pub trait StreamSocket: Send {
     /// Sends one message that consists of `parts`. Returns false if the write buffer is full.
     fn write_text(&mut self, parts: &[&[u8]]) -> bool;
 
+    /// The same for a message that another follows at once, so that both can share a write.
+    fn queue_text(&mut self, parts: &[&[u8]]) -> bool {
+        self.write_text(parts)
+    }
+
     /// Starts the closing handshake. Idempotent.
     fn write_close(&mut self);
 }

@@ -113,6 +113,11 @@ impl<S: Read + Write> WebSocket<S> {
         self.send_frame(OpCode::Data(Data::Text), parts)
     }
 
+    /// Like [`Self::send_text`], but the message waits for the next send or flush, and shares its write.
+    pub fn queue_text(&mut self, parts: &[&[u8]]) -> io::Result<()> {
+        self.encode_frame(OpCode::Data(Data::Text), parts, false)
+    }
+
     /// Sends an empty ping.
     pub fn send_ping(&mut self) -> io::Result<()> {
         self.send_frame(OpCode::Control(Control::Ping), &[])
@@ -199,6 +204,12 @@ impl<S: Read + Write> WebSocket<S> {
     }
 
     fn send_frame(&mut self, opcode: OpCode, parts: &[&[u8]]) -> io::Result<()> {
+        self.encode_frame(opcode, parts, true)?;
+        self.flush()
+    }
+
+    /// Queues a frame, except for what the stream accepts at once if `may_write`.
+    fn encode_frame(&mut self, opcode: OpCode, parts: &[&[u8]], may_write: bool) -> io::Result<()> {
         if self.has_sent_close {
             return Ok(());
         }
@@ -223,7 +234,7 @@ impl<S: Read + Write> WebSocket<S> {
                 buffer.extend_from_slice(part);
             }
             apply_mask(&mut buffer[payload_start..], header.mask);
-            let byte_count = if self.unsent_output.is_empty() {
+            let byte_count = if may_write && self.unsent_output.is_empty() {
                 ignore_would_block(self.stream.write(buffer))?
             } else {
                 0
@@ -231,7 +242,7 @@ impl<S: Read + Write> WebSocket<S> {
             if byte_count < buffer.len() {
                 self.unsent_output.extend_from_slice(&buffer[byte_count..]);
             }
-            self.flush()
+            Ok(())
         })
     }
 }

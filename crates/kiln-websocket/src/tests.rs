@@ -91,6 +91,18 @@ fn decode_output(mut socket: WebSocket<RandomStream>, peer_role: Role) -> Vec<Me
 }
 
 #[test]
+fn queued_text_waits_for_the_next_send_and_precedes_it() {
+    for seed in 0..20 {
+        let mut socket = create_socket(Role::Server, Vec::new(), seed);
+        socket.queue_text(&[b"first"]).unwrap();
+        assert!(socket.stream.output.is_empty());
+        socket.send_text(&[b"second"]).unwrap();
+        let expected = ["first", "second"].map(Message::text);
+        assert_eq!(decode_output(socket, Role::Client), expected);
+    }
+}
+
+#[test]
 fn messages_survive_any_segmentation() {
     let long_text = "x".repeat(MAX_MESSAGE_BYTES);
     let input = encode_client_frames([

@@ -12,6 +12,7 @@ use kiln_protocol::Timestamp;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
+use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use socket2::SockRef;
 
 use super::raw_socket::RawSocket;
@@ -314,6 +315,8 @@ impl PortPool {
             registry.register(&mut rtp_socket, rtp_token, Interest::READABLE)?;
             registry.register(&mut rtcp_socket, rtcp_token, Interest::READABLE)?;
             SockRef::from(&rtp_socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+            // With "don't fragment", the kernel need not draw an identifier for each packet.
+            set_ip_mtu_discover(&rtp_socket, Ipv4PathMtuDiscovery::DO)?;
             let ring_counters = (self.ring.as_ref())
                 .map(|ring| ring.attach_socket(&rtp_socket))
                 .transpose()?;

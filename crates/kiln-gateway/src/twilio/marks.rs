@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
+use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 /// The pause in the agent's audio after which a mark is sent.
 const MARK_DELAY: Duration = Duration::from_millis(60);
@@ -42,6 +42,14 @@ impl Marks {
         }
     }
 
+    /// Returns whether a frame at `now` is the last of the audio that the next mark may cover.
+    pub fn is_interval_ending(&self, now: Timestamp) -> bool {
+        self.pending.len() < MAX_PENDING_COUNT
+            && (self.unmarked_frames).is_some_and(|(first_at, _)| {
+                now + FRAME_DURATION * 3 / 2 >= first_at + MARK_INTERVAL
+            })
+    }
+
     /// Returns the number of the mark that is sent at `now`.
     pub fn add_mark(&mut self, now: Timestamp) -> usize {
         self.last_sent_at = now;
@@ -74,5 +82,26 @@ impl Marks {
     /// Returns when the oldest pending mark was sent, if the peer is known to echo marks.
     pub fn find_awaited_mark(&self) -> Option<Timestamp> {
         (self.pending.front().filter(|_| self.has_echo())).map(|mark| mark.sent_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mark_follows_every_tenth_frame_before_its_timer_is_due() {
+        let (mut marks, mut marked_indexes) = (Marks::default(), Vec::new());
+        for index in 0..30 {
+            let now = Timestamp::from_millis(1000 + 20 * index + index % 3 * 2);
+            assert!(marks.get_due_time(now, Duration::from_secs(1)) > now);
+            let is_last = marks.is_interval_ending(now);
+            marks.record_frame(now);
+            if is_last {
+                marks.add_mark(now);
+                marked_indexes.push(index);
+            }
+        }
+        assert_eq!(marked_indexes, [9, 19, 29]);
     }
 }

@@ -154,15 +154,24 @@ impl StreamProtocol {
         timeline.set_playout_late(self.is_playout_late(now));
         self.receiver.handle_timeout(now, timeline);
         if now >= self.get_mark_time() {
-            let name = self.marks.add_mark(now).to_string();
-            send(&[
-                &self.message_prefix,
-                br#""event":"mark","mark":{"name":""#,
-                name.as_bytes(),
-                br#""}}"#,
-            ]);
+            self.send_mark(now, send);
         }
         Ok(())
+    }
+
+    /// Returns whether a mark should follow a frame that plays at `now`, rather than take a write of its own.
+    pub fn is_mark_due_with_frame(&self, now: Timestamp) -> bool {
+        self.marks.is_interval_ending(now)
+    }
+
+    pub fn send_mark(&mut self, now: Timestamp, send: &mut impl FnMut(&[&[u8]])) {
+        let name = self.marks.add_mark(now).to_string();
+        send(&[
+            &self.message_prefix,
+            br#""event":"mark","mark":{"name":""#,
+            name.as_bytes(),
+            br#""}}"#,
+        ]);
     }
 
     pub fn poll_timeout(&self) -> Timestamp {

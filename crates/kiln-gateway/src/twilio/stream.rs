@@ -47,6 +47,10 @@ impl StreamSocket for WebSocket<Socket> {
         self.send_text(parts).is_ok()
     }
 
+    fn queue_text(&mut self, parts: &[&[u8]]) -> bool {
+        WebSocket::queue_text(self, parts).is_ok()
+    }
+
     fn write_close(&mut self) {
         // If the close frame cannot be written, the stream ends at the protocol's timeout.
         let _ = self.send_close();
@@ -120,9 +124,16 @@ impl<S: StreamSocket + ?Sized> TwilioStream<S> {
     }
 
     pub(crate) fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
-        self.send_messages(now, |protocol, mut send| {
-            protocol.play_frame(now, audio, &mut send)
-        })
+        if !self.protocol.is_mark_due_with_frame(now) {
+            return self.send_messages(now, |protocol, mut send| {
+                protocol.play_frame(now, audio, &mut send)
+            });
+        }
+        // If the write buffer is full, the mark finds that too.
+        (self.protocol).play_frame(now, audio, &mut |parts| {
+            _ = self.websocket.queue_text(parts)
+        });
+        self.send_messages(now, |protocol, mut send| protocol.send_mark(now, &mut send))
     }
 
     pub(crate) fn clear_audio(&mut self, now: Timestamp, timeline: &mut Timeline) {
