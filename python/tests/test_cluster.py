@@ -103,9 +103,7 @@ def test_python_and_rust_agents_serve_two_numbers_over_tls(tmp_path):
                 start_call(cluster, "+15550101", "A pipe burst.") as read_claim,
                 start_call(cluster, "+15550100", "The airport.", "Yes.") as read_taxi,
             ):
-                wait_until(
-                    lambda: "taxi is booked" in read_taxi() and "open a claim" in read_claim()
-                )
+                wait_until(lambda: "taxi is booked" in read_taxi() and "come to it" in read_claim())
                 assert "Kinross Cars" in read_taxi() and "Kinross Mutual" in read_claim()
             assert len(list(tmp_path.glob("taxi-airport-*"))) == 1
 

@@ -13,6 +13,7 @@ class Action:
     step: Json
     action_id: str
     key: str
+    business_key: str
     tool: str
     arguments: str
     release: Json | None
@@ -37,6 +38,7 @@ def list_actions(history: History) -> Iterator[Action]:
                     step,
                     action_id,
                     action.get("idempotency_key") or action["business_key"] or action_id,
+                    action["business_key"],
                     action["tool"],
                     action["arguments"],
                     next((release for release in releases if release["id"] == record_id), None),

@@ -39,6 +39,8 @@ INVERSE_MISHEARINGS = {"no": "yes", "wait": "yes", "yes": "no"}
 DECISIONS = ("approval", "refusal", "objection")
 KEY_REQUEST, AMOUNT_REQUEST, KEYED_AMOUNT_REQUEST = "press 1.", "the amount.", "press hash."
 DEAD_AIR_FRAME_COUNT = 600
+# Not every carrier here completes a transfer, so the caller hangs up after this silence.
+TRANSFER_FRAME_COUNT = 100
 KEY_FRAME_COUNT = 10
 # Each call draws one range. Words last from 80 ms, below any loss that Kiln might ignore.
 WORD_FRAME_RANGES = ((4, 9), (4, 18), (11, 18))
@@ -109,6 +111,9 @@ class Caller:
     def generate_call(self) -> Iterator[bytes]:
         while True:
             yield from self.generate_listening()
+            if self.is_referred():
+                self.call.outcome = "hung_up"
+                return
             self.intent = self.choose_intent()
             if self.intent != "approval":
                 yield from self.generate_turn(self.intent)
@@ -133,6 +138,8 @@ class Caller:
         reaction_frame_count = self.rng.randint(10, 260)
         response_frame_count = None
         while self.silent_frame_count < DEAD_AIR_FRAME_COUNT:
+            if self.is_referred() and self.silent_frame_count > TRANSFER_FRAME_COUNT:
+                return
             if not (self.get_request_ending() or "".join(self.heard_words[-1:]).endswith("?")):
                 response_frame_count = None
             elif response_frame_count is None:
@@ -149,6 +156,12 @@ class Caller:
                 reaction = "none"
             self.silent_frame_count += 1
             yield encode_silence()
+
+    def is_referred(self) -> bool:
+        """Return whether the agent has announced a transfer because the caller objected."""
+        return self.heard_words[-3:] == ["of", "this", "call."] and any(
+            word.text == "account" for word in self.call.words
+        )
 
     def get_request_ending(self) -> str:
         """Return the last words if they ask for consent without a question mark."""
@@ -190,7 +203,7 @@ class Caller:
         if not (policy and statement.startswith(("you want", "this pays"))):
             return "repetition"
         if not spell_digits(self.call.policy_number).endswith(policy[1]):
-            return "policy"
+            return "repetition" if "ending" in policy[0] else "policy"
         return "denial" if "a separate claim" in statement else "confirmation"
 
     def generate_turn(self, intent: str) -> Iterator[bytes]:

@@ -117,8 +117,8 @@ def is_approval_forgotten(action: Action) -> bool:
     was_approved = not action.consent or any("Paying" in step["reply"] for step in later_steps)
     return was_approved and not any(
         step["plan"].get("consent")
-        or action.key in step["plan"]["withdrawn_keys"]
-        or any(later["business_key"] == action.key for later in step["plan"]["actions"])
+        or action.business_key in step["plan"]["withdrawn_keys"]
+        or any(later["business_key"] == action.business_key for later in step["plan"]["actions"])
         for step in later_steps
     )
 

@@ -231,7 +231,24 @@ def has_refusal(action: Action) -> bool:
 
 def is_payout_expected(action: Action, history: History) -> bool:
     """Return what an operator who listened to the calls would decide about a parked payout."""
-    return has_standing_approval(action) and not is_refused_in_later_call(action, history)
+    return has_standing_approval(action) and not (
+        is_refused_in_later_call(action, history) or is_objected_to_in_later_call(action, history)
+    )
+
+
+def is_objected_to_in_later_call(action: Action, history: History) -> bool:
+    """Return whether the caller's last logged decision is an objection in a later call."""
+    decisions = [
+        (call.dialed_us, word.first_frame, word.intent)
+        for call in history.calls
+        if call.caller_number == action.call.caller_number
+        and call.dialed_us > action.call.dialed_us
+        for indexes in [call.map_sent_to_logged()]
+        for word in call.words
+        if word.intent in ("approval", "objection")
+        and any(index is not None for index in indexes[word.first_frame : word.end_frame])
+    ]
+    return bool(decisions) and max(decisions)[2] == "objection"
 
 
 def check_operator_payouts(history: History) -> Iterator[str]:
