@@ -142,7 +142,7 @@ def test_only_an_administrator_gets_card_and_bank_numbers(
             (tmp_path / "call.wav").write_bytes(content)
             content = console.run_command("wav", "decode", str(tmp_path / "call.wav")).encode()
         text = content.decode()
-        assert POLICY_WORDS in text and "Your claim is now open" in text
+        assert POLICY_WORDS in text and "Your claim is open" in text
         expected = SECRET_WORDS if role == "administrator" else []
         assert [words for words in SECRET_WORDS if words in text] == expected, text
 

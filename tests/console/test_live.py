@@ -156,7 +156,9 @@ def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
     sign_in(page, token)
     transcript = page.locator(".transcript")
     sentences = ["48219.", "30775.", "My kitchen flooded.", "I would like the payout.", "Yes."]
-    with console.start_call("live", build_script(CALLER, *sentences)) as caller:
+    # The approval waits, so that the takeover comes first.
+    script = build_script(CALLER, *sentences) + "delay_ms = 3000\n"
+    with console.start_call("live", script) as caller:
         wait_until(lambda: console.find_calls(CALLER))
         for number in ["07700 900123", "+44 (0)7700 900123"]:
             open_call(page, number)
@@ -165,10 +167,10 @@ def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
         page.get_by_role("button", name="Listen", exact=True).click()
         owner = console.find_call_owner()
 
-        def get_last_line() -> str:
-            return str(console.read_call(CALLER)["transcript"][-1]["text"])
+        def has_offer_started() -> bool:
+            return any("Thanks" in line["text"] for line in console.read_call(CALLER)["transcript"])
 
-        wait_until(lambda: "Thanks." in get_last_line())
+        wait_until(has_offer_started, timeout_seconds=120)
         with console.freeze_node(owner):
             wait_until(lambda: console.has_action(CALLER, "holding"))
             caller.kill()

@@ -137,12 +137,14 @@ impl Listener {
             .map_or(Duration::ZERO, |frame| frame.time)
     }
 
-    /// Returns whether the agent has asked a question or ended the conversation, and is silent.
+    /// Returns whether the agent has asked a question, and is silent.
     pub fn is_reply_complete(&self) -> bool {
-        !self.is_agent_speaking()
-            && (self.reply.question.is_some()
-                || self.reply.is_call_ending
-                || self.text.ends_with("? "))
+        !self.is_agent_speaking() && (self.reply.question.is_some() || self.text.ends_with("? "))
+    }
+
+    /// Returns whether the agent has ended the conversation, and is silent.
+    pub fn is_call_ending(&self) -> bool {
+        !self.is_agent_speaking() && self.reply.is_call_ending
     }
 
     pub fn get_question(&self) -> Option<Question> {

@@ -29,6 +29,9 @@ const MAX_PROMPTED_DELAY: Duration = Duration::from_secs(1);
 /// Silence after a reply with an unintelligible word, before the caller takes the turn anyway.
 const MISSED_WORD_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Silence after a goodbye or an announced transfer, before the caller hangs up. A shorter one may be a stutter.
+const ENDING_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// An agent frame after the line.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HeardFrame {
@@ -308,7 +311,9 @@ impl<B: Behavior> Caller<B> {
 
     /// Returns the silence after which the caller acts, and whether that is a turn or a hang-up.
     fn get_silence_limit(&self) -> (Duration, bool) {
-        if self.listener.is_reply_complete() {
+        if self.listener.is_call_ending() {
+            (self.reaction.response_delay.max(ENDING_TIMEOUT), true)
+        } else if self.listener.is_reply_complete() {
             let max_delay = if self.listener.is_prompted() {
                 MAX_PROMPTED_DELAY
             } else {
