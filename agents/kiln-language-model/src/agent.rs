@@ -12,7 +12,6 @@ use serde_json::{Value, json};
 
 use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
-use crate::pause::{Pause, build_question};
 use crate::replies::{REPLY_TOOL, Replies};
 use crate::tool_call::ActionFields;
 
@@ -57,7 +56,6 @@ pub struct State {
     trusted_values: Value,
     /// The last write of each tool, unless it was rejected.
     writes: BTreeMap<String, ActionFields>,
-    pause: Pause,
     /// Actions since the caller's last turn.
     action_count: u32,
     /// Tool calls in the whole call, which gives each its id.
@@ -184,10 +182,6 @@ impl LanguageModelAgent {
                 !planned.has_invalid_call && planned.consent.is_none() && planned.ending.is_none(),
                 "not done, because another tool call of this reply failed or is unfinished"
             );
-            ensure!(
-                ending == Ending::Transfer || !state.pause.needs_question(),
-                "not done: the caller must first say whether the unfinished request is still wanted"
-            );
             (planned.ending, state.is_ending) = (Some(ending), true);
             let call = FunctionCall {
                 arguments: "{}".into(),
@@ -223,7 +217,6 @@ impl LanguageModelAgent {
         );
         if tool.consent.is_some() {
             ensure!(!state.is_ending, "the call is ending");
-            ensure!(!state.pause.is_active(), "an earlier request is unfinished");
             ensure!(!state.has_refusal, "the caller has just refused");
             ensure!(
                 planned.consent.is_none(),
@@ -272,59 +265,6 @@ impl StreamingAgent for LanguageModelAgent {
     ) -> Result<Reply, AgentError> {
         state.apply_input(input);
         let follow_up = self.settings.get_follow_up();
-        let approved = self.find_approved_action(state);
-        let answer = state
-            .pause
-            .apply_input(input, approved.is_some(), follow_up);
-        match (answer, approved.clone()) {
-            (Some(false), Some((action, consent, _))) => {
-                return Ok(Reply::new(&self.prompts.filler).cancel_action(action, consent));
-            }
-            (Some(true), _) => return Ok(Reply::new(follow_up)),
-            _ => {}
-        }
-        let question = (approved.filter(|_| state.pause.needs_question()))
-            .map(|(.., terms)| build_question(&terms));
-        let reply = self
-            .stream_completions(
-                state,
-                input,
-                speech,
-                question.as_deref().unwrap_or(follow_up),
-            )
-            .await?;
-        Ok(if state.pause.is_active() {
-            reply.pause_release()
-        } else {
-            reply
-        })
-    }
-}
-
-impl LanguageModelAgent {
-    /// Returns the latest action that the caller has approved and that has no outcome, and its terms.
-    fn find_approved_action(&self, state: &State) -> Option<(Action, Consent, String)> {
-        state.pending_calls.iter().rev().find_map(|call| {
-            let templates = self.settings.tools.get(&call.name)?.consent.clone()?;
-            let fields = state.writes.get(&call.name)?;
-            let terms = fields
-                .render_template(&templates["terms"])
-                .unwrap_or_default();
-            Some((
-                fields.to_action(&call.name),
-                Consent::from_templates(templates),
-                terms,
-            ))
-        })
-    }
-
-    async fn stream_completions(
-        &self,
-        state: &mut State,
-        input: &StepInput,
-        speech: &mut Speech,
-        follow_up: &str,
-    ) -> Result<Reply, AgentError> {
         // The platform states the outcome of consent, and the model gets no chance to contradict it.
         if input.trigger() == Trigger::ActionResult
             && input.transcript.is_empty()
@@ -338,6 +278,18 @@ impl LanguageModelAgent {
         if self.replies.is_none() {
             return self.stream_text(state, speech).await;
         }
+        self.select_reply(state, input, speech).await
+    }
+}
+
+impl LanguageModelAgent {
+    /// States the outcomes of `input`, and then what the model selects.
+    async fn select_reply(
+        &self,
+        state: &mut State,
+        input: &StepInput,
+        speech: &mut Speech,
+    ) -> Result<Reply, AgentError> {
         let outcomes = input
             .results
             .iter()
@@ -364,10 +316,10 @@ impl LanguageModelAgent {
                 return Ok(reply);
             }
         }
-        Ok(Reply::new(match () {
-            _ if state.is_ending => "",
-            _ if state.pause.needs_question() || !outcomes.is_empty() => follow_up,
-            _ => self.settings.get_apology(),
+        Ok(Reply::new(match (state.is_ending, outcomes.is_empty()) {
+            (true, _) => "",
+            (false, true) => self.settings.get_apology(),
+            (false, false) => self.settings.get_follow_up(),
         }))
     }
 

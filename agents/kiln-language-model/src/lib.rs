@@ -7,7 +7,6 @@
 mod agent;
 mod chat;
 mod http_tool;
-mod pause;
 mod replies;
 mod response_body;
 mod settings;

@@ -31,10 +31,6 @@ impl ActionFields {
             .fold(action, Action::with_idempotency_key)
     }
 
-    pub fn render_template(&self, template: &str) -> Result<String> {
-        render_text(template, &self.arguments)
-    }
-
     /// Returns the key by which the endpoint deduplicates.
     fn get_key(&self) -> Option<&String> {
         self.idempotency_key.as_ref().or(self.business_key.as_ref())

@@ -47,6 +47,7 @@ async fn model_cannot_skip_consent_choose_the_amount_or_pay_twice() {
         conversations = [
             ["pay me", "yes"], ["a flood"], ["a flood", "no"], ["a flood", "how much", "maybe"],
             ["a flood", "yes", "[hold] no stop"],
+            ["a flood", "yes", "[hold] better sit on it until monday"],
         ]
         [[group]]
         name = "approved"

@@ -404,53 +404,6 @@ async fn key_is_not_reused_with_other_arguments() {
 }
 
 #[tokio::test]
-async fn words_after_an_approval_pause_its_action_until_a_clear_answer() {
-    let model = MockModel::start_with(|messages| {
-        let delta = match messages.last().unwrap()["content"].as_str().unwrap() {
-            "payout" => build_delta(None, None, "book", r#"{"is_urgent":true}"#),
-            "stop it goodbye" => build_delta(None, None, "end_call", "{}"),
-            _ => json!({"content": "I understand."}),
-        };
-        (vec![delta], false)
-    })
-    .await;
-    for (turns, is_paused, is_cancelled) in [
-        (&["thank you"][..], false, false),
-        (&["wait that account is closed"], true, false),
-        (&["stop it goodbye", "no"], false, true),
-        (&["how long will it take", "perhaps"], true, false),
-        (&["how long will it take", "yes"], false, false),
-    ] {
-        let mut input = StepInput {
-            caller_number: "+1".into(),
-            ..Default::default()
-        };
-        let mut plan = Plan::default();
-        for turn in ["payout"].iter().chain(turns) {
-            input.transcript = turn.to_string();
-            let text;
-            (text, plan) = run_step(&model, &input).await;
-            assert_eq!(text.contains("Urgent: true."), plan.pauses_release());
-            input.state.clone_from(&plan.next_state);
-            input.heard = vec![kiln_protocol::dialogue::HeardReply {
-                text,
-                heard_word_count: u32::MAX,
-                word_count_before_turn: u32::MAX,
-                ..Default::default()
-            }];
-        }
-        assert_eq!(
-            (
-                plan.pauses_release(),
-                plan.consent.is_some_and(|request| request.is_refused())
-            ),
-            (is_paused, is_cancelled),
-            "{turns:?}"
-        );
-    }
-}
-
-#[tokio::test]
 async fn reasoning_before_the_reply_is_not_spoken() {
     let reply = stream_text("\n<think>She may be lying.</think>\nWhat happened?").await;
     assert_eq!(reply, "What happened?");
