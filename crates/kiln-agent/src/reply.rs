@@ -82,15 +82,7 @@ impl Reply {
         self.request_consent(action, consent)
     }
 
-    /// Like [`Self::cancel_action`], for a refusal that the caller has not confirmed. An earlier call's
-    /// unsent action is parked, and an operator can still execute it. The result joins the next step, and is not spoken.
-    pub fn suspend_action(self, action: Action, mut consent: Consent) -> Self {
-        (consent.0.is_unconfirmed, consent.0.notification) = (Some(true), None);
-        self.cancel_action(action, consent)
-    }
-
-    /// If the line closes before the next step, runs a last one, which has `is_closing`. In such a step,
-    /// requests another if this reply has a refusal or foreground actions. That one waits for the actions' results.
+    /// If the line closes before the next step, runs a last one, which has `is_closing`.
     pub fn request_closing_step(mut self) -> Self {
         self.plan.needs_closing_step = Some(true);
         self.accept_last_words()

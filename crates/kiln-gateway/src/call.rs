@@ -424,11 +424,10 @@ impl Call {
             {
                 frame.flags |= CallerFrame::CLIENT_LOSS;
             }
-            // Signalling may not have delivered its own backlog yet, so this silence must not end a
-            // hold. On other frames the flag would void an approval, or override `PLAYOUT_LOSS`.
+            // Signalling may not have delivered its own backlog of `INFO` keys yet, so these frames must
+            // not end a hold. With `PLAYOUT_LOSS`, the flag would mean that only late audio was lost.
             if is_backlog
-                && !frame.is_speech
-                && frame.keypad == 0
+                && matches!(self.media, Media::Rtp(..))
                 && frame.flags & CallerFrame::PLAYOUT_LOSS == 0
             {
                 frame.flags |= CallerFrame::PLAYOUT_LATE;

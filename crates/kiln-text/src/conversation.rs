@@ -299,8 +299,7 @@ impl Conversation {
         self.labels.extend(plan.labels);
         self.call.closing_actions = plan.closing_actions;
         let mut has_result = false;
-        // No action waits here, so an unconfirmed refusal has nothing to park.
-        if let Some(consent) = plan.consent.filter(|consent| !consent.is_unconfirmed()) {
+        if let Some(consent) = plan.consent {
             ensure!(
                 self.call.ending == Ending::Continue,
                 "a reply that asks for consent must not end the call"

@@ -149,7 +149,8 @@ pub(super) fn build_evidence(
 }
 
 /// Returns whether each refusal in `evidence` is a mere "no" to a question that the agent asked after the hold, such as
-/// "Is there anything else?". A question that pauses the release is about the action.
+/// "Is there anything else?". An earlier release also let the agent ask
+/// about the action there, and pause its release.
 fn are_refusals_later_answers(
     id: ActionId,
     records: &[Record],
@@ -179,7 +180,6 @@ fn are_refusals_later_answers(
             turn.frames.start > question_frame
                 && first_word == "no"
                 && grammar.classify(rest, "") != PhraseClass::Refusal
-                && !grammar.has_cancellation(&turn.text)
         })
 }
 

@@ -49,6 +49,10 @@ impl Call {
 
     /// Reports an approval that began while the terms may not have played, once.
     pub(super) fn check_answer_after_playout(&mut self) {
+        // A SIP gateway sets the flag only on its own backlog, which says nothing about playout.
+        if self.consents.playout.declared_evidence == PlayoutEvidence::Reports {
+            return;
+        }
         let answer_start = (self.consents.iter_deciding())
             .filter_map(|consent| consent.evidence.get_turns().first())
             .filter(|answer| answer.class == PhraseClass::Approval)

@@ -42,7 +42,6 @@ pub struct Grammar {
     courtesy: Option<Arc<Pattern>>,
     filler: Option<Arc<Pattern>>,
     other: Option<Arc<Pattern>>,
-    cancellation: Option<Arc<Pattern>>,
 }
 
 impl std::fmt::Debug for Grammar {
@@ -81,16 +80,6 @@ impl Grammar {
             courtesy: rules.remove("courtesy"),
             filler: rules.remove("filler"),
             other: rules.remove("other"),
-            cancellation: rules.remove("cancellation"),
-        })
-    }
-
-    /// Returns whether `text`, which answers no request for consent, contains a `cancellation` phrase.
-    pub fn has_cancellation(&self, text: &str) -> bool {
-        split_words(text).chunks(MAX_WORD_COUNT).any(|words| {
-            let input = Input::new(words.iter().map(String::as_str));
-            (self.cancellation.as_ref())
-                .is_some_and(|pattern| pattern.find_ends(&input, (1 << words.len()) - 1) != 0)
         })
     }
 

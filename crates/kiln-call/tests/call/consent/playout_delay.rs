@@ -93,3 +93,18 @@ fn hold_allows_for_the_delay_that_its_evidence_cannot_show() {
         }
     }
 }
+
+#[test]
+fn backlog_of_a_sip_gateway_keeps_an_answer_and_extends_the_hold_for_a_key() {
+    for key in [0, b'9'] {
+        let mut session = start_carrier_call(PlayoutEvidence::Reports);
+        session.take_turn("payout");
+        session.before_frame = Box::new(|_| LATE);
+        session.say_sentence("2400");
+        session.send_silence(7_000);
+        session.before_frame = Box::new(|_| 0);
+        session.send_silence(500);
+        session.send_frame(ScriptFrame::Silence, 0, key);
+        assert_eq!(session.settle_call() == [Succeeded], key == 0);
+    }
+}
