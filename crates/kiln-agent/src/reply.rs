@@ -56,13 +56,6 @@ impl Reply {
         self
     }
 
-    /// Until the next step, keeps an approved action whose release is not stored from being sent.
-    /// If the call ends first, the action is parked.
-    pub fn pause_release(mut self) -> Self {
-        self.plan.pauses_release = Some(true);
-        self
-    }
-
     /// Asks the caller for consent after this reply's text, and runs `action` only if it is given.
     ///
     /// The platform conducts the exchange from the templates of `consent`. A later step receives
