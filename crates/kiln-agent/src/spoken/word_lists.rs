@@ -41,7 +41,7 @@ pub fn build_english_word_lists() -> WordLists {
         ),
         polar_answers: split_list(
             "yes yeah yep no nope correct incorrect right wrong sure okay ok exactly absolutely \
-             agree accept approve confirm",
+             agree accept approve confirm fine please thanks ahead",
         ),
         backchannels: split_list("mm-hmm mm-hm mhm mmhmm uh-huh mm hmm"),
         digit_counts: digit_words

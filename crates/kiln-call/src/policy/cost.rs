@@ -5,11 +5,11 @@ use super::pauses::compute_survival;
 /// The cost of a wait of `t` seconds includes `t * t` times this.
 const SQUARE_COST_MS: f32 = 300.0;
 /// The cost of missing the latency goal.
-const LATENESS_COST_MS: f32 = 7_400.0;
+const LATENESS_COST_MS: f32 = 6_500.0;
 /// Multiplies that cost on a noisy line, where noises already delay many replies past the goal.
-const NOISY_LINE_LATENESS_FACTOR: f32 = 3.5;
+const NOISY_LINE_LATENESS_FACTOR: f32 = 4.0;
 /// The cost of a wait of over [`MAX_SHORT_WAIT_MS`], which sounds like a fault.
-const LONG_WAIT_COST_MS: f32 = 12_000.0;
+const LONG_WAIT_COST_MS: f32 = 15_000.0;
 const MAX_SHORT_WAIT_MS: u32 = 2_220;
 /// On a line with gaps, the cost of missing the goal by over [`DEAD_AIR_MARGIN_MS`].
 const DEAD_AIR_COST_MS: f32 = 9_000.0;
@@ -56,8 +56,8 @@ pub(super) struct CostModel {
     pub line: LineQuality,
     /// Gaps and noises per minute.
     pub disturbance_rate: f32,
-    /// See [`super::PauseStatistics::estimate_slowness`].
-    pub slowness: f32,
+    /// Below 1 for a caller who pauses for longer, and so minds a late reply less.
+    pub caller_factor: f32,
 }
 
 impl CostModel {
@@ -80,8 +80,7 @@ impl CostModel {
         }
         extra_cost_ms += SQUARE_COST_MS * (wait_ms as f32 / 1e3).powi(2)
             + LONG_WAIT_COST_MS * f32::from(wait_ms > MAX_SHORT_WAIT_MS);
-        // A caller who pauses for longer also minds a late reply less.
-        wait_ms as f32 + extra_cost_ms / self.slowness.powi(3)
+        wait_ms as f32 + extra_cost_ms * self.caller_factor
     }
 
     /// Returns the cheapest wait of at most `max_wait_ms` if the turn has ended with these `odds`.

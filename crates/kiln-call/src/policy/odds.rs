@@ -10,22 +10,22 @@ use super::lexicon::{Lexicon, TrailingNumber};
 /// pauses inside a sentence, so the scores of 0.02 to 0.15 are all mere doubt. Its high scores are
 /// overconfident, because a caller may go on after a complete sentence.
 const CALIBRATION: [(f32, f32); 6] = [
-    (0.001, 0.00013),
-    (0.02, 0.083),
-    (0.15, 0.083),
+    (0.001, 0.0001),
+    (0.02, 0.075),
+    (0.15, 0.075),
     (0.5, 1.15),
-    (0.9, 2.4),
+    (0.9, 1.7),
     (0.999, 1_000.0),
 ];
 /// The score that stands in for a missing one.
 const NEUTRAL_SCORE: f32 = 0.35;
 const COMPLETE_NUMBER_FACTOR: f32 = 30.0;
-const COMPLETE_ANSWER_FACTOR: f32 = 6.0;
+const COMPLETE_ANSWER_FACTOR: f32 = 5.5;
 /// The odds of a complete answer to a yes/no question at the lowest scores.
-const MIN_COMPLETE_ANSWER_ODDS: f32 = 0.1;
+const MIN_COMPLETE_ANSWER_ODDS: f32 = 0.08;
 /// The factor while the requested digits have not begun.
 const MISSING_DIGITS_FACTOR: f32 = 0.05;
-const DESCRIPTION_FACTOR: f32 = 0.7;
+const DESCRIPTION_FACTOR: f32 = 0.85;
 
 fn calibrate_score(score: f32) -> f32 {
     let to_log_odds = |score: f32| (score / (1.0 - score)).ln();

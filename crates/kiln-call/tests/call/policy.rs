@@ -130,6 +130,8 @@ fn complete_answer_to_a_closed_question_ends_the_turn() {
         ("no it isn't", 0.2, 300..640),
         ("that is correct", 0.2, 300..640),
         ("yes", 0.0, 1_000..2_300),
+        ("yes please", 0.2, 300..640),
+        ("yes it", 0.2, 1_500..2_300),
         ("yes i", 0.2, 2_000..4_900),
         ("yes but people", 0.2, 2_000..4_900),
         ("no the water came from upstairs", 0.2, 1_500..2_300),
