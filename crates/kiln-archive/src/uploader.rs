@@ -25,6 +25,8 @@ pub(crate) struct Uploader {
 struct Erasures {
     read_list_count: Option<u64>,
     call_ids: HashSet<CallId>,
+    /// A list has been read since the last [`Uploader::poll_erasure`].
+    has_new_list: bool,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -67,6 +69,10 @@ impl Uploader {
         }
     }
 
+    pub fn poll_erasure(&self) -> bool {
+        std::mem::take(&mut lock(&self.erasures).has_new_list)
+    }
+
     fn read_erasures(&self, archive: &Archive) -> Result<(), Error> {
         let read_list_count = lock(&self.erasures).read_list_count;
         let mut index = match read_list_count {
@@ -86,6 +92,7 @@ impl Uploader {
                 Err(Error::Corrupt { .. }) => {}
                 result => erasures.call_ids.extend(result?.call_ids),
             }
+            erasures.has_new_list = true;
             index += 1;
         }
     }

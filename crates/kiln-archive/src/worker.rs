@@ -29,6 +29,7 @@ pub struct ArchiveWorker {
     manifests: Sender<(u64, Request)>,
     reads: Sender<(u64, Request)>,
     responses: Receiver<(u64, Result<Response, Error>)>,
+    uploader: Arc<Uploader>,
 }
 
 impl ArchiveWorker {
@@ -51,7 +52,7 @@ impl ArchiveWorker {
         };
         let executor = Arc::new(Executor {
             archive: archive.clone(),
-            uploader: Uploader::default(),
+            uploader: Arc::default(),
             announcements: announcement_sender,
             responder: responder.clone(),
         });
@@ -63,6 +64,7 @@ impl ArchiveWorker {
             manifests: executor.spawn_pool("archive-call", manifest_thread_count)?,
             reads: executor.spawn_pool("archive-read", read_thread_count)?,
             responses,
+            uploader: executor.uploader.clone(),
         })
     }
 
@@ -75,6 +77,11 @@ impl ArchiveWorker {
         };
         let is_queued = pool.send((id, request)).is_ok();
         assert!(is_queued, "archive threads run until the worker is dropped");
+    }
+
+    /// Returns whether an upload has found a new erasure since the last call.
+    pub fn poll_erasure(&self) -> bool {
+        self.uploader.poll_erasure()
     }
 
     /// Returns the next response and its request's id, without blocking.
@@ -106,7 +113,7 @@ struct Announcement {
 
 struct Executor {
     archive: Archive,
-    uploader: Uploader,
+    uploader: Arc<Uploader>,
     announcements: Sender<Announcement>,
     responder: Responder,
 }

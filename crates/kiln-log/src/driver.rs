@@ -295,6 +295,9 @@ impl Driver {
                 self.status_deadline = now + STATUS_INTERVAL;
                 self.membership.update(self.replica.peers_mut(), now)?;
                 self.publish_status();
+                if self.archive.poll_erasure() {
+                    self.replica.purge_archived_calls();
+                }
             }
             if self.node.is_draining() {
                 let drain = drain.get_or_insert(Drain {

@@ -251,6 +251,17 @@ impl StoredLog {
     /// Builds the whole state. With `first_index`, which the receiver must know as committed, it
     /// includes the records and the unarchived frames from that entry on, which must be resident.
     pub fn build_state(&self, call_id: CallId, first_index: Option<u32>) -> CallState {
+        CallState {
+            parts: self.parts.clone(),
+            ..self.build_state_without_parts(call_id, first_index)
+        }
+    }
+
+    pub fn build_state_without_parts(
+        &self,
+        call_id: CallId,
+        first_index: Option<u32>,
+    ) -> CallState {
         let suffix = first_index.map(|index| {
             let start = self.split_entry_count(index.min(self.entry_count()));
             let first_frame = self.find_suffix_frames(index).start;
@@ -266,7 +277,6 @@ impl StoredLog {
             version: self.version(),
             committed_count: self.committed_count,
             replay_start: self.replay_start,
-            parts: self.parts.clone(),
             frame_groups: suffix.as_ref().map_or_else(Bytes::new, |suffix| {
                 self.copy_groups(suffix.first_frame..self.frames.end())
             }),
@@ -286,7 +296,7 @@ impl StoredLog {
         }
     }
 
-    /// Like [`Self::build_state`], for a log that ends after [`Self::find_archived_prefix`].
+    /// Like [`Self::build_state_without_parts`], for a log that ends after [`Self::find_archived_prefix`].
     pub fn build_archived_state(&self, call_id: CallId, first_index: u32) -> CallState {
         let (start, end) = (
             self.split_entry_count(first_index),
@@ -312,7 +322,7 @@ impl StoredLog {
                 is_closed: false,
             }),
             frame_groups: self.copy_groups(first_frame..end.frame_count),
-            ..self.build_state(call_id, None)
+            ..self.build_state_without_parts(call_id, None)
         }
     }
 

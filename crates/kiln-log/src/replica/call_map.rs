@@ -28,7 +28,7 @@ impl Call {
     fn list_first_segments(&self) -> [u32; 2] {
         [
             self.checkpoints.first_entry_segment,
-            self.checkpoints.first_segment.unwrap_or(u32::MAX),
+            self.checkpoints.get_first_segment(),
         ]
     }
 }

@@ -11,7 +11,7 @@ use kiln_store::{JournalKind, Location, compute_crc32c};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::agent_audio::HeldChunks;
-use super::checkpoints::Checkpoints;
+use super::checkpoints::{CheckpointedPrefix, Checkpoints};
 use super::orphans::Activity;
 use super::reload::ReloadedFrames;
 use crate::extent::{AddressMap, Backing, Extents};
@@ -123,8 +123,8 @@ impl ArchivedCalls {
 /// replica does not vote on these calls until it has recovered them from its peers.
 #[derive(Default)]
 pub struct Replay {
-    /// Each log with the segment of its first checkpoint.
-    pub(super) logs: FxHashMap<CallId, (StoredLog, Option<u32>)>,
+    /// Each log with the segment of its first checkpoint, and what its checkpoints hold.
+    pub(super) logs: FxHashMap<CallId, (StoredLog, Option<(u32, CheckpointedPrefix)>)>,
     pub(super) archived_calls: ArchivedCalls,
     pub(super) addresses: AddressMap,
     pub(super) clean_stop: Option<CleanStop>,
@@ -191,7 +191,6 @@ impl Replay {
         location: Location,
         message: Message,
     ) -> Result<(), ProtocolError> {
-        let segment = (kind == JournalKind::Checkpoints).then_some(location.segment);
         let max_resident_count = ReplicaSettings::default().get_max_resident_frame_count();
         match message {
             Message::Append(_, message) => {
@@ -204,7 +203,7 @@ impl Replay {
                         (Entry::Vacant(entry), Payload::TermStart(start))
                             if !self.archived_calls.contains(run.call_id) =>
                         {
-                            entry.insert((StoredLog::new(start.origin), segment))
+                            entry.insert((StoredLog::new(start.origin), None))
                         }
                         (Entry::Vacant(_), _) => continue,
                     };
@@ -230,14 +229,18 @@ impl Replay {
             }
             Message::Control(Body::State(state)) => {
                 let origin = Origin::parse(&state.origin)?;
-                let (log, _) = self
+                let (log, checkpoints) = self
                     .logs
                     .entry(state.call_id)
-                    .or_insert_with(|| (StoredLog::new(origin), segment));
+                    .or_insert_with(|| (StoredLog::new(origin), None));
                 let end_address = (kind == JournalKind::Entries)
                     .then(|| self.addresses.push_blob(location) + u64::from(location.length));
                 let was_closed = log.is_close_committed();
                 log.merge_state(&state, end_address);
+                if kind == JournalKind::Checkpoints {
+                    let segment = checkpoints.map_or(location.segment, |(segment, _)| segment);
+                    *checkpoints = Some((segment, CheckpointedPrefix::from_replayed_log(log)));
+                }
                 if log.is_close_committed() && !was_closed {
                     self.closed_calls
                         .insert(log.compute_record_checksum(), state.call_id);

@@ -10,23 +10,43 @@ use std::time::Duration;
 use kiln_protocol::{CallId, Timestamp};
 
 use super::Replica;
+use super::rewrite::FullCheckpoint;
+use crate::stored_log::StoredLog;
 use crate::wire::Body;
 
 /// How many part intervals a checkpoint may wait for a part that lets it omit the frames.
 const MAX_POSTPONED_INTERVALS: u64 = 10;
+/// About the encoded size of a part, and of a record without its body.
+const PART_BYTES: usize = 48;
+const RECORD_HEADER_BYTES: usize = 8;
+
+/// How much of a log its checkpoints hold.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CheckpointedPrefix {
+    committed_count: u32,
+    part_count: u32,
+}
+
+impl CheckpointedPrefix {
+    /// `log` has replayed its checkpoints and nothing else.
+    pub fn from_replayed_log(log: &StoredLog) -> Self {
+        Self {
+            committed_count: log.committed_count(),
+            part_count: log.parts.len() as u32,
+        }
+    }
+}
 
 /// What a replay of one call needs.
 pub(super) struct Checkpoints {
     /// The oldest segment of the entry journal.
     pub first_entry_segment: u32,
-    /// The segment of the last full checkpoint, which the later ones extend.
-    pub first_segment: Option<u32>,
-    /// When the next checkpoint must be a full one.
-    full_deadline: Timestamp,
+    /// The checkpoint that the later ones extend.
+    pub last_full: Option<FullCheckpoint>,
     written_at: Timestamp,
-    /// The committed entries and the parts that the checkpoints hold.
-    committed_count: u32,
-    part_count: u32,
+    pub prefix: CheckpointedPrefix,
+    /// The records and parts of the checkpoints that this process has written since the last full one.
+    live_bytes: u32,
     /// Each `(entry count, segment)` says that the log has changed only by appends since it had
     /// that length, all of them in that segment or later.
     append_marks: VecDeque<(u32, u32)>,
@@ -38,14 +58,18 @@ impl Checkpoints {
     pub fn new(first_entry_segment: u32, now: Timestamp) -> Self {
         Self {
             first_entry_segment,
-            first_segment: None,
-            full_deadline: Timestamp::ZERO,
+            last_full: None,
             written_at: now,
-            committed_count: 0,
-            part_count: 0,
+            prefix: CheckpointedPrefix::default(),
+            live_bytes: 0,
             append_marks: VecDeque::new(),
             marked_segment: None,
         }
+    }
+
+    /// Returns the oldest segment of the checkpoint journal, or `u32::MAX`.
+    pub fn get_first_segment(&self) -> u32 {
+        self.last_full.map_or(u32::MAX, |full| full.segment)
     }
 
     /// Keeps the entry journal from `first_entry_segment` on, and frees the marks.
@@ -78,6 +102,12 @@ impl Checkpoints {
 }
 
 impl Replica {
+    /// Deletes the journals' copy of every archived call within a few `checkpoint_interval_ms`.
+    /// Call it after an erasure, because the records of long calls can keep that copy for much longer.
+    pub fn purge_archived_calls(&mut self) {
+        self.rewrites.request_purge();
+    }
+
     pub(super) fn write_checkpoint(&mut self, call_id: CallId, now: Timestamp) {
         let Some(call) = self.calls.get_mut(&call_id) else {
             return;
@@ -109,25 +139,31 @@ impl Replica {
         {
             return;
         }
-        let usage = self.disk.journals.checkpoints.usage();
-        if now >= checkpoints.full_deadline || usage.used_bytes > usage.quota_bytes / 4 {
-            checkpoints.full_deadline =
-                now + Duration::from_millis(self.settings.checkpoint_interval_ms);
-            checkpoints.first_segment = Some(self.disk.journals.checkpoints.active_segment());
-            (checkpoints.committed_count, checkpoints.part_count) = (0, 0);
+        if (checkpoints.last_full).is_none_or(|last| self.rewrites.is_due(call_id, last, now)) {
+            checkpoints.last_full = Some(FullCheckpoint {
+                segment: self.disk.journals.checkpoints.active_segment(),
+                written_at: now,
+            });
+            (checkpoints.prefix, checkpoints.live_bytes) = Default::default();
         }
-        let first_index = checkpoints.committed_count;
+        let first_index = checkpoints.prefix.committed_count;
         let mut state = if let Some(segment) = append_segment {
             checkpoints.first_entry_segment = segment;
             log.build_archived_state(call_id, first_index)
         } else {
             checkpoints.first_entry_segment = self.disk.journals.entries.active_segment();
             checkpoints.reset_append_marks(log.entry_count(), checkpoints.first_entry_segment);
-            log.build_state(call_id, Some(first_index))
+            log.build_state_without_parts(call_id, Some(first_index))
         };
-        state.parts.drain(..checkpoints.part_count as usize);
-        checkpoints.committed_count = state.committed_count;
-        checkpoints.part_count = log.parts.len() as u32;
+        state.parts = log.parts[checkpoints.prefix.part_count as usize..].to_vec();
+        checkpoints.prefix = CheckpointedPrefix {
+            committed_count: state.committed_count,
+            part_count: log.parts.len() as u32,
+        };
+        let records = state.suffix.iter().flat_map(|suffix| &suffix.records);
+        let record_bytes = records.map(|record| RECORD_HEADER_BYTES + record.body.len());
+        checkpoints.live_bytes +=
+            (record_bytes.sum::<usize>() + state.parts.len() * PART_BYTES) as u32;
         checkpoints.written_at = now;
         self.disk.append_checkpoint(Body::State(state));
     }
@@ -138,16 +174,15 @@ impl Replica {
         };
         let active_segment = needed.entries;
         let idle_timeout = Duration::from_millis(self.settings.part_interval_ms);
-        let mut idle_calls = Vec::new();
+        let (mut idle_calls, mut live_bytes) = (Vec::new(), 0);
         self.calls.include_dormant_segments(&mut needed);
         for (&call_id, call) in &self.calls.awake {
             let (log, checkpoints) = (&call.log, &call.checkpoints);
             needed.entries = needed
                 .entries
                 .min(call.find_first_entry_segment(&self.disk.addresses));
-            needed.checkpoints = needed
-                .checkpoints
-                .min(checkpoints.first_segment.unwrap_or(u32::MAX));
+            needed.checkpoints = needed.checkpoints.min(checkpoints.get_first_segment());
+            live_bytes += u64::from(checkpoints.live_bytes);
             // A call that gets no new frames gets no new part either.
             if checkpoints.first_entry_segment < active_segment
                 && now >= checkpoints.written_at + idle_timeout
@@ -156,6 +191,8 @@ impl Replica {
                 idle_calls.push(call_id);
             }
         }
+        let journal = &mut self.disk.journals.checkpoints;
+        (self.rewrites).update(self.calls.awake.len(), live_bytes, journal, now);
         for call_id in idle_calls {
             self.write_checkpoint(call_id, now);
         }

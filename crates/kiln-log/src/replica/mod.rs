@@ -25,6 +25,7 @@ mod outbox;
 mod peers;
 mod read;
 mod reload;
+mod rewrite;
 mod sequences;
 mod settings;
 mod upload_backoff;
@@ -49,6 +50,7 @@ use self::catch_up::{CatchUp, Priority};
 use self::disk::Disk;
 use self::outbox::Outbox;
 pub(crate) use self::peers::Peers;
+use self::rewrite::{FullCheckpoint, RewriteSchedule};
 use self::writers::Writers;
 use crate::incarnation::{IncarnationSet, Origin, build_incarnation};
 use crate::stored_log::StoredLog;
@@ -105,6 +107,7 @@ pub struct Replica {
     archiver: Archiver,
     upload_backoff: upload_backoff::UploadBackoff,
     loader: Loader,
+    rewrites: RewriteSchedule,
     reload_queue: Vec<CallId>,
     /// The status that the writers were last sent.
     announced_status: ReplicaStatus,
@@ -138,6 +141,7 @@ impl Replica {
         Self {
             id,
             call_limit: call_limit::CallLimit::new(settings.rated_call_count),
+            rewrites: RewriteSchedule::new(Duration::from_millis(settings.checkpoint_interval_ms)),
             settings,
             incarnation,
             incarnations,
@@ -149,9 +153,16 @@ impl Replica {
             calls: replay
                 .logs
                 .into_iter()
-                .map(|(call_id, (log, checkpoint_segment))| {
+                .map(|(call_id, (log, checkpoints))| {
                     let mut call = Call::new(log, false, 0, now);
-                    call.checkpoints.first_segment = checkpoint_segment;
+                    if let Some((segment, prefix)) = checkpoints {
+                        let written_at = now;
+                        call.checkpoints.last_full = Some(FullCheckpoint {
+                            segment,
+                            written_at,
+                        });
+                        call.checkpoints.prefix = prefix;
+                    }
                     if let Some(summary) = replay.summaries.get(&call_id) {
                         call.summary = summary.clone();
                         call.summarized_record_count = call.log.record_count() as usize;

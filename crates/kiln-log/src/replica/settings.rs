@@ -10,8 +10,8 @@ pub struct ReplicaSettings {
     pub part_interval_ms: u64,
     /// Once this much of a call's audio waits for the archive, it is kept only in the journal.
     pub max_resident_ms: u32,
-    /// The time between two full checkpoints of a call. One writes all the call's records again,
-    /// so that its older checkpoints can be deleted. Disk use grows with it.
+    /// The shortest time between two full checkpoints of a call, which write all its records again
+    /// so that its older checkpoints can be deleted. The time grows with the calls' mean size.
     pub checkpoint_interval_ms: u64,
     /// How long a resume may take after a writer's last request before the call is an orphan. At least 500.
     pub writer_timeout_ms: u64,
