@@ -133,7 +133,10 @@ fn list_spares(
 }
 
 /// Never creates `root`, which may have been moved or unmounted.
-fn create_subdirectories(root: &std::path::Path, path: &std::path::Path) -> io::Result<()> {
+pub(crate) fn create_subdirectories(
+    root: &std::path::Path,
+    path: &std::path::Path,
+) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| path != root) else {
         return Ok(());
     };

@@ -19,6 +19,7 @@ use crate::directory_sync::sync_directory;
 use crate::envelope::{decode_envelope, retry_corrupt};
 use crate::error::allow_missing;
 use crate::identity::Identity;
+use crate::large_object::create_subdirectories;
 use crate::s3::{S3_RUNTIME, build_s3_store};
 use crate::{Error, Settings};
 
@@ -181,12 +182,14 @@ impl Archive {
     }
 
     pub(crate) fn put_object(&self, path: &Path, payload: PutPayload) -> Result<(), Error> {
+        self.create_parent_directories(path)?;
         self.run_operation(self.store.put(path, payload))?;
         self.sync_ancestor_entries(path)
     }
 
     /// Returns `false`, and changes nothing, if the object exists.
     pub(crate) fn put_if_absent(&self, path: &Path, payload: PutPayload) -> Result<bool, Error> {
+        self.create_parent_directories(path)?;
         let is_stored =
             self.run_operation(self.put_conditionally(path, payload, PutMode::Create))?;
         self.sync_ancestor_entries(path).map(|()| is_stored)
@@ -319,6 +322,18 @@ impl Archive {
             sync_directory(parent)?;
         }
         self.sync_ancestor_entries(path)
+    }
+
+    /// `object_store` would sync each directory that it creates, and [`Self::sync_ancestor_entries`] again.
+    fn create_parent_directories(&self, path: &Path) -> Result<(), Error> {
+        if let Some(root) = self.get_directory()
+            && let Some(parent) = root.join(path.as_ref()).parent()
+            && !parent.exists()
+        {
+            self.check_identity()?;
+            create_subdirectories(root, parent)?;
+        }
+        Ok(())
     }
 
     /// Makes the directories above an object durable, which another process may just have created.

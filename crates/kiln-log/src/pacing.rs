@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiln_protocol::{ConnectionId, Timestamp};
 
 /// The time between two reads that lead to a sync. See `journal/call-log-throughput.md`.
-const READ_INTERVAL: Duration = Duration::from_millis(4);
+const READ_INTERVAL: Duration = Duration::from_millis(8);
 /// With this much on one connection, the socket's buffer may be what limits its throughput.
 const BULK_BYTES: usize = 384 << 10;
 /// How long reads are not paced after bulk traffic.
