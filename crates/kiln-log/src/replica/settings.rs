@@ -27,8 +27,8 @@ pub struct ReplicaSettings {
 impl Default for ReplicaSettings {
     fn default() -> Self {
         Self {
-            part_interval_ms: 2000,
-            max_resident_ms: 4000,
+            part_interval_ms: 4000,
+            max_resident_ms: 8000,
             checkpoint_interval_ms: 60_000,
             writer_timeout_ms: 1000,
             orphan_timeout_ms: 5000,
