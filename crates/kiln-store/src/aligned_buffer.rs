@@ -9,11 +9,15 @@ pub(crate) const PAGE_BYTES: usize = 4096;
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The rest of a large buffer is used only during a backlog.
 const PREFAULTED_HUGE_PAGE_COUNT: usize = 2;
+/// The batches between two calls of [`AlignedBuffer::release_unused_pages`], a few seconds.
+pub(crate) const RELEASE_INTERVAL_BATCHES: u64 = 256;
 
 /// A byte buffer of fixed capacity whose first byte is page-aligned.
 pub(crate) struct AlignedBuffer {
     storage: MmapMut,
     length: usize,
+    /// The highest `length` since pages were last released.
+    peak_length: usize,
     /// Created by [`Self::with_huge_pages`].
     pub is_reusable: bool,
 }
@@ -24,6 +28,7 @@ impl AlignedBuffer {
         Self {
             storage,
             length: 0,
+            peak_length: 0,
             is_reusable: false,
         }
     }
@@ -55,7 +60,21 @@ impl AlignedBuffer {
     /// Truncates to `length`, or pads with zeros.
     pub fn resize(&mut self, length: usize) {
         self.storage[self.length.min(length)..length].fill(0);
+        self.peak_length = self.peak_length.max(self.length);
         self.length = length;
+    }
+
+    /// Empties the buffer, and frees the memory of a backlog that has ended before the previous call.
+    pub fn release_unused_pages(&mut self) {
+        self.resize(0);
+        let offset = (std::mem::take(&mut self.peak_length).next_multiple_of(HUGE_PAGE_BYTES))
+            .max(PREFAULTED_HUGE_PAGE_COUNT * HUGE_PAGE_BYTES);
+        if let Some(length @ 1..) = self.storage.len().checked_sub(offset) {
+            let advice = memmap2::UncheckedAdvice::DontNeed;
+            // SAFETY: this only zeroes pages of a private mapping, to which nothing else refers.
+            #[allow(unsafe_code)]
+            let _ = unsafe { self.storage.unchecked_advise_range(advice, offset, length) };
+        }
     }
 }
 

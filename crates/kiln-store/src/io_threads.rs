@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use crate::aligned_buffer::AlignedBuffer;
+use crate::aligned_buffer::{AlignedBuffer, RELEASE_INTERVAL_BATCHES};
 use crate::file_device::FileDevice;
 use crate::format::Batch;
 use crate::journal::{Completion, MAX_BATCH_BYTES, Queues, ReadJob};
@@ -103,7 +103,7 @@ struct Executor {
 impl Executor {
     fn write_batches(&self, batches: Receiver<Batch>, delay_file: Option<&Path>) {
         let mut staging = AlignedBuffer::with_huge_pages(MAX_BATCH_BYTES as usize);
-        for mut batch in batches {
+        for (mut batch, batch_count) in batches.into_iter().zip(1u64..) {
             // A backlog is in ordinary pages. Copying it to huge pages drains it faster.
             let is_staged =
                 !batch.buffer.is_reusable && batch.buffer.len() <= MAX_BATCH_BYTES as usize;
@@ -132,6 +132,9 @@ impl Executor {
                 std::mem::swap(&mut staging, &mut batch.buffer);
             }
             self.send_completion(Completion::Written(batch));
+            if batch_count.is_multiple_of(RELEASE_INTERVAL_BATCHES) {
+                staging.release_unused_pages();
+            }
         }
     }
 

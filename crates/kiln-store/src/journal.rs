@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use bytes::Bytes;
 
-use crate::aligned_buffer::AlignedBuffer;
+use crate::aligned_buffer::{AlignedBuffer, RELEASE_INTERVAL_BATCHES};
 use crate::format::{BATCH_HEADER_BYTES, BLOB_HEADER_BYTES, Batch};
 use crate::read::execute_reads;
 use crate::segments::{Device, Segments};
@@ -110,6 +110,7 @@ pub struct Journal {
     unsynced_segments: VecDeque<u32>,
     is_commit_deferred: bool,
     buffer_pool: Vec<AlignedBuffer>,
+    written_batch_count: u64,
     live_segments: BTreeSet<u32>,
     active_segment: u32,
     appended: Position,
@@ -151,6 +152,7 @@ impl Journal {
                 })
                 .collect(),
             active_segment: live_segments.last().map_or(0, |last| last + 1),
+            written_batch_count: 0,
             live_segments,
             appended: end,
             synced: end,
@@ -379,6 +381,10 @@ impl Journal {
         self.is_disk_full = false;
         if batch.buffer.is_reusable {
             self.buffer_pool.push(batch.buffer);
+        }
+        self.written_batch_count += 1;
+        if (self.written_batch_count).is_multiple_of(RELEASE_INTERVAL_BATCHES) {
+            (self.buffer_pool.iter_mut()).for_each(AlignedBuffer::release_unused_pages);
         }
         if self.is_commit_deferred {
             self.commit();

@@ -9,12 +9,16 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
 use rustix::fs::{Mode, OFlags};
 
 /// How long free memory stays resident, so that periodic work does not fault it in again.
 const PURGE_DELAY_MS: std::ffi::c_long = 2500;
+/// Only [`purge_after_bursts`] frees a replica's memory. With a delay of -1, mimalloc would not track it.
+const LOG_PURGE_DELAY_MS: std::ffi::c_long = 24 * 3_600_000;
+const PURGE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(300);
 
 const MAX_PREFAULT_BYTES: usize = 256 << 20;
 const MAX_RESERVE_BYTES: usize = 96 << 20;
@@ -54,9 +58,17 @@ pub(crate) fn configure_heap() {
         Some("log") => Some((MAX_LOG_RESERVE_BYTES, MAX_LOG_REFILL_RESIDENT_BYTES)),
         _ => None,
     };
-    let purge_delay_ms = limits.map_or(PURGE_DELAY_MS, |_| -1);
+    let is_log = command == "log";
+    let purge_delay_ms =
+        limits.map_or(
+            PURGE_DELAY_MS,
+            |_| if is_log { LOG_PURGE_DELAY_MS } else { -1 },
+        );
     // SAFETY: the process has one thread so far.
     unsafe { mi_option_set_default(mi_option_purge_delay, purge_delay_ms) };
+    if is_log {
+        std::thread::spawn(purge_after_bursts);
+    }
     if let Some((max_bytes, max_resident_bytes)) = limits {
         std::thread::spawn(move || {
             while refill_reserve(max_bytes, max_resident_bytes).is_some() {
@@ -66,11 +78,35 @@ pub(crate) fn configure_heap() {
     }
 }
 
-/// Touches and frees a third of the heap's resident size.
-fn refill_reserve(max_bytes: usize, max_resident_bytes: usize) -> Option<()> {
+fn read_resident_bytes() -> Option<usize> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let mut fields = status.split_once("RssAnon:")?.1.split_whitespace();
-    let resident_bytes = fields.next()?.parse::<usize>().ok()? << 10;
+    Some(fields.next()?.parse::<usize>().ok()? << 10)
+}
+
+/// Returns free memory to the system once the heap has grown by a tenth and stopped, as after a recovery.
+fn purge_after_bursts() -> Option<()> {
+    let (mut level_bytes, mut previous_bytes, mut purged_at) = (0, 0, Instant::now());
+    loop {
+        std::thread::sleep(PURGE_CHECK_INTERVAL);
+        let resident_bytes = read_resident_bytes()?;
+        let has_settled = resident_bytes < previous_bytes + previous_bytes / 20;
+        previous_bytes = resident_bytes;
+        if has_settled && resident_bytes > level_bytes + level_bytes / 10
+            || purged_at.elapsed() >= MAX_PURGE_INTERVAL
+        {
+            // SAFETY: mimalloc allows this call from any thread.
+            unsafe { mi_collect(true) };
+            // The level includes what periodic work faults in again.
+            std::thread::sleep(PURGE_CHECK_INTERVAL);
+            (level_bytes, purged_at) = (read_resident_bytes()?, Instant::now());
+        }
+    }
+}
+
+/// Touches and frees a third of the heap's resident size.
+fn refill_reserve(max_bytes: usize, max_resident_bytes: usize) -> Option<()> {
+    let resident_bytes = read_resident_bytes()?;
     let max_bytes = max_bytes.min(max_resident_bytes.saturating_sub(resident_bytes));
     touch_memory((resident_bytes / 3).min(max_bytes), REFILL_PAUSE);
     Some(())

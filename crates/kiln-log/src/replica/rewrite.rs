@@ -11,7 +11,7 @@ use kiln_store::Journal;
 /// What full checkpoints may write for each call. A call logs about as much in new records.
 const CALL_BYTES_PER_S: u64 = 300;
 /// They may also write this much, so that a replica with few calls deletes archived ones soon.
-const BASE_BYTES_PER_S: u64 = 32 << 10;
+const BASE_BYTES_PER_S: u64 = 4 << 10;
 
 /// The last full checkpoint of a call.
 #[derive(Clone, Copy)]
