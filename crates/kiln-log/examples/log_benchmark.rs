@@ -47,6 +47,9 @@ struct Arguments {
     part_interval_ms: u64,
     #[arg(long, default_value_t = ReplicaSettings::default().checkpoint_interval_ms)]
     checkpoint_interval_ms: u64,
+    /// Records that each call appends in its first seconds; a call of 45 minutes has about 2000
+    #[arg(long, default_value_t = 0)]
+    initial_records: u32,
     /// Stop the writers and replicas of zone 0 at this multiple of 5 s; its replicas restart 5 s later
     #[arg(long)]
     kill_zone_at_s: Option<u64>,
@@ -140,6 +143,11 @@ impl LoadGenerator {
             } else {
                 self.writer
                     .set_replay_start(call.handle, length.frame_count);
+            }
+            let record_count = (length.frame_count * 3).min(self.shared.arguments.initial_records);
+            for _ in length.record_count..record_count {
+                let body = vec![0; RECORD_BYTES].into();
+                let _ = (self.writer).append_record(call.handle, body, Flush::Deferred);
             }
             if length.frame_count % 97 == 0 {
                 call.samples

@@ -45,19 +45,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         longest.len(),
         longest.iter().map(Message::encoded_len).sum::<usize>()
     );
-    let mut kinds = std::collections::BTreeMap::<String, (usize, usize)>::new(); //TMP
-    for r in longest {
-        let k = format!("{:?}", r.kind.as_ref().unwrap());
-        let e = kinds
-            .entry(k.split('(').next().unwrap().into())
-            .or_default();
-        e.0 += 1;
-        e.1 += r.encoded_len();
-    } //TMP
-    println!("{kinds:?}"); //TMP
-    outcome
-        .failures
-        .iter()
-        .for_each(|failure| println!("{failure:?}"));
+    if let Some(failure) = outcome.failures.first() {
+        return Err(format!("{}: {}", failure.check, failure.evidence).into());
+    }
     Ok(())
 }

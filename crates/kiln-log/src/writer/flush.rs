@@ -55,9 +55,7 @@ impl Writer {
         }
         // After the batches, so that a replica has the start of the term when it gets the read.
         if is_urgent_flush {
-            for key in std::mem::take(&mut self.due_reads) {
-                self.send_read(key, now);
-            }
+            self.send_due_reads(now);
         }
     }
 
@@ -112,6 +110,7 @@ impl Writer {
     fn has_urgent_work(&self) -> bool {
         !self.urgent_calls.is_empty()
             || !self.due_reads.is_empty()
+            || !self.read_window.waiting_calls.is_empty()
             || self
                 .groups
                 .iter()

@@ -25,7 +25,7 @@ use slab::Slab;
 
 use self::agent_audio::{CallAudio, RetainedChunks};
 use self::group::{Group, Link, Outbox};
-use self::read::PendingRead;
+use self::read::{PendingRead, ReadWindow};
 use self::replication::Stall;
 use self::sequence::{SentAppend, Sequences};
 use self::tail::Tail;
@@ -123,6 +123,7 @@ pub struct Writer {
     now: Timestamp,
     /// Calls whose read request is sent at `flush_deadline`.
     due_reads: Vec<CallKey>,
+    read_window: ReadWindow,
     flush_deadline: Timestamp,
     tick_deadline: Timestamp,
     heartbeat_deadline: Timestamp,
@@ -153,6 +154,7 @@ impl Writer {
             linger_deadlines: Vec::new(),
             now: Timestamp::ZERO,
             due_reads: Vec::new(),
+            read_window: ReadWindow::default(),
             flush_deadline: Timestamp::ZERO,
             tick_deadline: Timestamp::ZERO,
             heartbeat_deadline: Timestamp::ZERO,

@@ -1,5 +1,6 @@
 //! Reading the log that a takeover adopted.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
@@ -11,6 +12,20 @@ use crate::{FRAME_SIZE, ProtocolError, REPLICA_COUNT, count_frames};
 const READ_TIMEOUT: Duration = Duration::from_millis(300);
 /// Five minutes of audio.
 const MAX_READ_FRAMES: u32 = 15_000;
+/// The expected bytes of the replies that are in flight. A long call's records take a megabyte, and
+/// all of a lost zone's at once would delay the votes on their connections by seconds.
+const READ_WINDOW_BYTES: usize = 4 << 20;
+const READ_WINDOW_COUNTS: std::ops::RangeInclusive<usize> = 4..=256;
+/// The expected size of a reply before the first one.
+const INITIAL_REPLY_BYTES: usize = 128 << 10;
+
+/// Limits how many takeovers read their records at once.
+#[derive(Default)]
+pub(super) struct ReadWindow {
+    pub waiting_calls: VecDeque<CallKey>,
+    reading_calls: Vec<CallKey>,
+    mean_reply_bytes: Option<usize>,
+}
 
 pub(super) struct PendingRead {
     /// `None` reads the records and the last frames.
@@ -18,6 +33,12 @@ pub(super) struct PendingRead {
     /// The replica to try next.
     slot: usize,
     pub retry_at: Timestamp,
+}
+
+impl PendingRead {
+    pub fn is_sent(&self) -> bool {
+        self.retry_at != Timestamp::MAX
+    }
 }
 
 impl Writer {
@@ -60,10 +81,36 @@ impl Writer {
             retry_at: Timestamp::MAX,
         };
         self.calls[key.handle.index()].read = Some(Box::new(read));
-        self.due_reads.push(key);
+        match range {
+            Some(_) => self.due_reads.push(key),
+            None => self.read_window.waiting_calls.push_back(key),
+        }
     }
 
-    pub(super) fn send_read(&mut self, key: CallKey, now: Timestamp) {
+    pub(super) fn send_due_reads(&mut self, now: Timestamp) {
+        let window = &mut self.read_window;
+        let mut is_reading = |key: &CallKey| {
+            find_call(&mut self.calls, *key)
+                .is_some_and(|call| call.takeover.is_some() && call.read.is_some())
+        };
+        window.reading_calls.retain(&mut is_reading);
+        let reply_bytes = window.mean_reply_bytes.unwrap_or(INITIAL_REPLY_BYTES);
+        let max_count = (READ_WINDOW_BYTES / reply_bytes.max(1))
+            .clamp(*READ_WINDOW_COUNTS.start(), *READ_WINDOW_COUNTS.end());
+        while window.reading_calls.len() < max_count
+            && let Some(key) = window.waiting_calls.pop_front()
+        {
+            if is_reading(&key) {
+                window.reading_calls.push(key);
+                self.due_reads.push(key);
+            }
+        }
+        for key in std::mem::take(&mut self.due_reads) {
+            self.send_read(key, now);
+        }
+    }
+
+    fn send_read(&mut self, key: CallKey, now: Timestamp) {
         let Some(Call {
             read: Some(read),
             tail: Some(tail),
@@ -119,6 +166,9 @@ impl Writer {
         }
         call.read = None;
         if let Some(takeover) = &mut call.takeover {
+            let reply_bytes = prost::Message::encoded_len(&reply);
+            let mean_bytes = self.read_window.mean_reply_bytes.get_or_insert(reply_bytes);
+            *mean_bytes = (*mean_bytes * 7 + reply_bytes) / 8;
             takeover.adopted_log = Some(reply);
             self.finish_takeover(key);
         } else {

@@ -218,11 +218,21 @@ impl Writer {
     pub(super) fn handle_takeover_tick(&mut self, key: CallKey, now: Timestamp) {
         let Some(Call {
             takeover: Some(takeover),
+            tail,
+            read,
             ..
         }) = find_call(&mut self.calls, key)
         else {
             return;
         };
+        // A started term that waits for its turn to read has its quorum.
+        if read.as_ref().is_some_and(|read| !read.is_sent())
+            && (tail.as_ref()).is_some_and(|tail| tail.committed_count().is_some())
+            && takeover.phase_deadline > now
+        {
+            takeover.phase_deadline = now + START_TIMEOUT;
+            takeover.deadline = takeover.deadline.max(takeover.phase_deadline);
+        }
         if now >= takeover.deadline {
             self.fail_takeover(key, TakeoverError::Unavailable);
         } else if takeover.phase != Phase::Probe && now >= takeover.phase_deadline {
