@@ -28,6 +28,7 @@ mod object_id;
 mod ownership;
 mod pack;
 mod request;
+mod request_pool;
 mod restore;
 mod s3;
 mod sequence;

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -20,17 +20,10 @@ use crate::envelope::{decode_envelope, retry_corrupt};
 use crate::error::allow_missing;
 use crate::identity::Identity;
 use crate::large_object::create_subdirectories;
+use crate::request_pool::get_request_pool;
 use crate::s3::{S3_RUNTIME, build_s3_store};
 use crate::{Error, Settings};
 
-/// The threads mostly wait for the store, so there are more of them than cores.
-static REQUEST_POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
-    let builder = rayon::ThreadPoolBuilder::new().num_threads(64);
-    let pool = builder
-        .thread_name(|_| "archive-request".to_owned())
-        .build();
-    pool.expect("cannot start the archive's request threads")
-});
 /// A smaller difference from the store's clock is not corrected. S3 reports whole seconds.
 const CLOCK_TOLERANCE_MS: i64 = 5000;
 const MAX_DURABLE_DIRECTORIES: usize = 16_384;
@@ -120,7 +113,7 @@ impl Archive {
         if items.len() < 2 || matches!(*self.backend, Backend::Memory { .. }) {
             return items.iter().map(request).collect();
         }
-        REQUEST_POOL.install(|| items.par_iter().with_max_len(1).map(&request).collect())
+        get_request_pool().install(|| items.par_iter().with_max_len(1).map(&request).collect())
     }
 
     fn new(store: impl ObjectStore, backend: Backend) -> Self {

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use kiln_log::{OpenError, TakeoverError};
 
-use crate::cluster::{Cluster, EntryKind, WRITERS};
+use crate::cluster::{Cluster, EntryKind, Owner, WRITERS};
 
 #[test]
 fn long_call_keeps_the_journal_flat_and_is_uploaded_once() {
@@ -211,5 +211,66 @@ fn returning_replica_uploads_nothing_of_an_archived_call() {
         cluster.is_paused[2] = false;
         cluster.wait_until(5000, |cluster| cluster.get_replica(2).call_count() == 0);
         assert_eq!(cluster.archive.archive.list_packs(0..=0), pack_ids);
+    }
+}
+
+/// Streams `duration_ms` with 350 bytes of records a second, and returns one replica's checkpoint bytes.
+fn measure_checkpoint_bytes(cluster: &mut Cluster, owners: &[Owner], duration_ms: u64) -> u64 {
+    let start_bytes = cluster.get_replica(0).statistics().checkpoint_bytes;
+    for _ in 0..duration_ms / 80 {
+        for &owner in owners {
+            cluster.append_entry(owner, EntryKind::Record).unwrap();
+            cluster.append_entry(owner, EntryKind::Frame).unwrap();
+        }
+        cluster.run_for(80);
+    }
+    cluster.get_replica(0).statistics().checkpoint_bytes - start_bytes
+}
+
+#[test]
+fn checkpoints_of_old_calls_cost_no_more_than_those_of_new_ones() {
+    let mut cluster = Cluster::start_with_disks(1, kiln_store::MemoryDisk::default);
+    let owners = [(); 4].map(|()| cluster.open_call(WRITERS[0]));
+    let [new_bytes, _, old_bytes] =
+        [(); 3].map(|()| measure_checkpoint_bytes(&mut cluster, &owners, 120_000));
+    assert!(old_bytes < new_bytes * 5 / 4, "{old_bytes} and {new_bytes}");
+}
+
+#[test]
+fn purge_deletes_the_checkpoints_that_long_calls_would_keep() {
+    let mut cluster = Cluster::start_with_disks(1, kiln_store::MemoryDisk::default);
+    let owners = [(); 4].map(|()| cluster.open_call(WRITERS[0]));
+    measure_checkpoint_bytes(&mut cluster, &owners, 300_000);
+    let replica = cluster.replicas[0].as_mut().unwrap();
+    let segment = replica.journals().checkpoints.active_segment();
+    replica.purge_archived_calls();
+    measure_checkpoint_bytes(&mut cluster, &owners, 8_000);
+    assert!(
+        cluster
+            .get_replica(0)
+            .journals()
+            .checkpoints
+            .oldest_segment()
+            > segment
+    );
+}
+
+#[test]
+fn restarted_replica_extends_its_checkpoints() {
+    let mut cluster = Cluster::start_with_disks(1, kiln_store::MemoryDisk::default);
+    let owners = [(); 4].map(|()| cluster.open_call(WRITERS[0]));
+    // Each restart but the first replays checkpoints that several processes have written.
+    for duration_ms in [20_000, 2_000, 3_000, 2_000, 6_000] {
+        measure_checkpoint_bytes(&mut cluster, &owners, duration_ms);
+        cluster.run_for(200);
+        let call_ids = owners.map(|owner| cluster.owners[&owner].call_id);
+        let list_heads = |cluster: &Cluster| {
+            call_ids.map(|call_id| cluster.get_replica(0).read_call(call_id).unwrap().length)
+        };
+        let expected = list_heads(&cluster);
+        cluster.kill_node(0, false);
+        cluster.start_node(0);
+        assert_eq!(list_heads(&cluster), expected);
+        cluster.wait_until_ready();
     }
 }
