@@ -105,7 +105,7 @@ def page(cluster: Cluster) -> Iterator[Page]:
 
 
 def choose_answer(reply: str) -> str:
-    if "So far I have" in reply or ("to claim for" in reply and POLICY_WORDS not in reply):
+    if "So far I have" in reply or ("claim for your own" in reply and POLICY_WORDS not in reply):
         return f"No, it is {POLICY_WORDS}."
     if "a separate claim" in reply:
         return "No, that is not right."

@@ -152,8 +152,8 @@ pub(crate) struct Caller<B> {
     /// Whether `speaker` plays a turn and not a backchannel.
     is_in_turn: bool,
     last_turn_kind: Option<TurnKind>,
-    /// The caller has withdrawn an approval in this call.
-    has_withdrawn: bool,
+    /// The caller has withdrawn an approval, and has raised no other subject since.
+    is_objecting: bool,
     /// End of the last turn, or the start of the call.
     last_turn_end: Duration,
     reaction: Reaction,
@@ -176,7 +176,7 @@ impl<B: Behavior> Caller<B> {
             speaker: Speaker::default(),
             is_in_turn: false,
             last_turn_kind: None,
-            has_withdrawn: false,
+            is_objecting: false,
             last_turn_end: time,
             thinking_end: time,
         }
@@ -362,7 +362,10 @@ impl<B: Behavior> Caller<B> {
         self.speaker = Speaker::new(utterance.words.clone());
         self.is_in_turn = true;
         self.last_turn_kind = Some(utterance.kind);
-        self.has_withdrawn |= utterance.kind == TurnKind::WithdrawnApproval;
+        self.is_objecting = match utterance.kind {
+            TurnKind::WithdrawnApproval => true,
+            kind => self.is_objecting && !kind.is_free_speech() && kind != TurnKind::PhoneNumber,
+        };
         Ok(StartedTurn {
             utterance,
             follows_reply: !reply_duration.is_zero()
@@ -408,10 +411,12 @@ impl<B: Behavior> Caller<B> {
     }
 
     fn classify_ending(&self, reply: &HeardReply) -> EndReason {
+        // The platform announces its own failures by fixed prompts.
+        let is_reply = (self.listener.last_frame).is_some_and(|frame| !frame.word.is_fixed_prompt);
+        let is_referral = is_reply && (reply.is_call_ending || reply.payout.is_some());
         match self.last_turn_kind {
             Some(TurnKind::Goodbye | TurnKind::Deferral) => EndReason::Completed,
-            // An objection to the account gets the payout's outcome and then a person.
-            _ if self.has_withdrawn && reply.payout.is_some() => EndReason::Completed,
+            _ if self.is_objecting && is_referral => EndReason::Completed,
             _ => EndReason::Dropped,
         }
     }
