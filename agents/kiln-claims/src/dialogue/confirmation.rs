@@ -86,11 +86,27 @@ impl Step<'_> {
         })
     }
 
+    /// After a gap during the reply, the platform reports no position for the start of the turn. Her
+    /// speech stops a reply, so it is enough that the question played to its end. If the gap hid
+    /// words from her, she asks for them; on a weak line, half of all statements have one.
+    fn is_statement_heard(&self, statement: &str) -> bool {
+        let question = format!(
+            "{statement} {}",
+            self.language.get_text(Text::ConfirmationQuestion)
+        );
+        self.input.has_heard_before_turn(statement)
+            || self.input.heard.last().is_some_and(|reply| {
+                reply.has_gap()
+                    && reply.text.ends_with(&question)
+                    && reply.heard_word_count as usize == reply.text.split_whitespace().count()
+            })
+    }
+
     pub(super) fn find_answer(&self, confirmation: Confirmation, utterance: &Utterance) -> Answer {
         let (input, is_key) = (self.input, self.input.trigger() == Trigger::Keypad);
-        let is_heard = self
-            .render_statement(confirmation)
-            .is_some_and(|statement| input.has_heard_before_turn(&statement) && !input.has_gap);
+        let statement = self.render_statement(confirmation);
+        let is_heard = !input.has_gap
+            && statement.is_some_and(|statement| self.is_statement_heard(&statement));
         let (yes_rule, no_rule) = match confirmation {
             Confirmation::Claim if self.state.has_policy_claim() => {
                 (Rule::SeparateClaimYes, Rule::SeparateClaimNo)

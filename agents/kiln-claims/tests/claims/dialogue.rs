@@ -111,6 +111,21 @@ fn only_an_intact_plain_yes_or_key_1_has_a_consequence() {
 }
 
 #[test]
+fn yes_after_a_gap_in_the_statement_counts_only_if_the_whole_question_played() {
+    for unheard_count in [0, 1] {
+        for (mut call, has_consequence) in list_confirmations() {
+            let reply = call.input.heard.last_mut().unwrap();
+            reply.heard_word_count -= unheard_count;
+            (reply.has_gap, reply.word_count_before_turn) = (Some(true), 0);
+            assert_eq!(
+                has_consequence(&call.play_turns(&["yes"])),
+                unheard_count == 0
+            );
+        }
+    }
+}
+
+#[test]
 fn last_words_have_no_consequence_and_reach_a_note() {
     for (mut call, has_consequence) in list_confirmations() {
         (call.input.has_gap, call.input.is_closing) = (true, Some(true));
@@ -194,7 +209,7 @@ fn introduction_and_advice_are_repeated_until_heard() {
     for text in ["hello", POLICY_WORDS] {
         call.interrupt_reply(8);
         call.say_turn(text);
-        call.assert_reply_contains("automated and recorded. If anyone is hurt, call 999.");
+        call.assert_reply_contains("automated and recorded. If anyone's hurt, call 999.");
     }
 }
 
