@@ -28,6 +28,11 @@ for transport in ingest twilio sip; do
       --measurements "$transport-$index.json" &
     process_ids+=($!)
   done
+  if [ "$transport" = ingest ]; then
+    "$KILN_BIN" bench --cluster .kiln/cluster.toml --calls 10 --duration-scale 0.6 --start-at "$start" \
+      --monitor z0m0 --measurements ingest-2.json &
+    process_ids+=($!)
+  fi
 done
 # The merged report is judged below, because a busy machine can miss the exit status's progress goals.
 for process_id in "${process_ids[@]}"; do
@@ -48,5 +53,8 @@ assert all("inconclusive_" in reason for reason in reasons), reasons
 assert report["calls"]["dropped"] == 0 and report["calls"]["mean_concurrent"] > 9.5, report["calls"]
 assert report["turns"]["count"] > 10 and report["turns"]["unanswered_rate"] == 0, report["turns"]
 assert report["checked"]["caller_frames"] > 25_000, report["checked"]
+assert report["turn_phases_ms"]["typical"]["heard"] > 0, report["turn_phases_ms"]
+if report["run"]["transport"] == "ingest":
+    assert report["host_usage"]["steady"]["controller"]["hosts"] == 1, report["host_usage"]
 PYTHON
 done

@@ -120,6 +120,8 @@ pub struct Generator {
     population: Population,
     calls: CallTable,
     active_count: usize,
+    /// The sum of the active calls' answer times.
+    answer_time_sum: Duration,
     frame_timers: TimerWheel<FrameTimer>,
     expired_timers: Vec<FrameTimer>,
     event_batch: Vec<TransportEvent>,
@@ -139,6 +141,7 @@ impl Generator {
             start: settings.start,
             calls: CallTable::default(),
             active_count: 0,
+            answer_time_sum: Duration::ZERO,
             frame_timers: TimerWheel::new(),
             expired_timers: Vec::new(),
             event_batch: Vec::new(),
@@ -199,6 +202,11 @@ impl Generator {
     /// Returns the number of answered calls that have not ended.
     pub fn get_active_count(&self) -> usize {
         self.active_count
+    }
+
+    /// Returns the sum of those calls' ages at `now`.
+    pub fn sum_call_ages(&self, now: Timestamp) -> Duration {
+        ((now - self.start) * self.active_count as u32).saturating_sub(self.answer_time_sum)
     }
 
     /// Returns the measurements so far.
@@ -366,6 +374,7 @@ impl Generator {
             },
         );
         self.active_count += 1;
+        self.answer_time_sum += time;
     }
 
     fn send_frames(
@@ -440,6 +449,7 @@ impl Generator {
             &mut self.metrics,
         );
         self.active_count -= 1;
+        self.answer_time_sum -= session.get_answer_time();
 
         let counts = &mut self.metrics.calls;
         let measured = self.schedule.get_warm_up_end()..self.schedule.get_end();

@@ -78,6 +78,12 @@ pub(crate) struct RunDescription {
 pub(crate) struct UsageSample {
     pub time_s: f64,
     pub concurrent_calls: u64,
+    /// Of one generator's calls.
+    pub mean_call_age_s: f64,
+    /// By role, since the previous sample.
+    pub cpu_cores: BTreeMap<String, f64>,
+    /// Of all replicas, since the previous sample.
+    pub journal_bytes_per_s: f64,
     /// Empty unless the cluster is local.
     pub roles: BTreeMap<String, RoleSample>,
 }

@@ -25,6 +25,7 @@ define_mergeable! {
     /// A generator's state, for the progress bar and the usage samples.
     pub struct Progress {
         pub active_calls: u64,
+        pub call_age_sum_s: f64,
         pub turns: u64,
         pub calls: CallCounts,
         pub cpu_s: f64,
@@ -136,6 +137,7 @@ fn measure_progress(generator: &Generator) -> Progress {
     let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
     Progress {
         active_calls: generator.get_active_count() as u64,
+        call_age_sum_s: generator.sum_call_ages(read_clock()).as_secs_f64(),
         turns: metrics.warm_up_turns.count + metrics.steady_turns.count + metrics.fault_turns.count,
         calls: metrics.calls.clone(),
         cpu_s: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,

@@ -30,6 +30,8 @@ pub(super) struct Sampler<'a> {
     totals: ProcessTotals,
     /// The totals at the end of warm-up.
     baseline: ProcessTotals,
+    /// The totals at the previous sample of the usage.
+    previous: ProcessTotals,
     pub series: Vec<UsageSample>,
 }
 
@@ -41,6 +43,7 @@ impl<'a> Sampler<'a> {
             status: None,
             totals: ProcessTotals::default(),
             baseline: ProcessTotals::default(),
+            previous: ProcessTotals::default(),
             series: Vec::new(),
         }
     }
@@ -101,7 +104,19 @@ impl<'a> Sampler<'a> {
             .iter()
             .flat_map(Usage::iter)
             .map(|(role, usage)| (role.replace('-', "_"), convert_usage(usage)));
+        let previous = std::mem::replace(&mut self.previous, self.totals.clone());
+        let interval = self
+            .series
+            .last()
+            .map(|_| self.compute_differences(&previous));
+        let interval = interval.unwrap_or_default();
+        let journal_bytes =
+            (interval.counters.get("log")).and_then(|log| log.get("log_journal_bytes"));
+        let elapsed_s = (self.totals.time - previous.time).as_secs_f64();
         self.series.push(UsageSample {
+            mean_call_age_s: progress.call_age_sum_s / progress.active_calls.max(1) as f64,
+            journal_bytes_per_s: journal_bytes.map_or(0.0, |count| *count as f64 / elapsed_s),
+            cpu_cores: interval.cpu_cores,
             time_s: time.as_secs_f64(),
             concurrent_calls: progress.active_calls,
             roles: roles.collect(),
@@ -116,9 +131,11 @@ impl<'a> Sampler<'a> {
 
     /// Returns the differences between the latest sample and the end of warm-up.
     pub fn compute_metrics(&self) -> ClusterMetrics {
-        let Self {
-            totals, baseline, ..
-        } = self;
+        self.compute_differences(&self.baseline)
+    }
+
+    fn compute_differences(&self, baseline: &ProcessTotals) -> ClusterMetrics {
+        let totals = &self.totals;
         let mut metrics = ClusterMetrics::default();
         let elapsed_s = (totals.time - baseline.time).as_secs_f64();
         for (role, cpu_s) in totals.cpu_s.iter().filter(|_| elapsed_s > 0.0) {
