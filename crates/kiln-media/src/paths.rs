@@ -16,6 +16,7 @@ use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{CloseReason, Record, SourceStarted};
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
+use self::lifetime::RESTART_CHECK_INTERVAL;
 use self::owner::{Ownership, REDIRECT_TIMEOUT};
 pub use self::source::Attachment;
 use self::source::{Phase, Source};
@@ -69,6 +70,8 @@ pub struct MediaPaths {
     feed_route: Option<Route>,
     /// Whether that source is the owner and may be sent audio.
     is_playing: bool,
+    /// A frame of the feed may change a decision. The wait for a former owner's gateway is not one.
+    awaits_frames: bool,
     durable: LogMark,
     deadline: Timestamp,
     merger: Merger,
@@ -154,6 +157,7 @@ impl MediaPaths {
         Self {
             feed_route: None,
             is_playing: false,
+            awaits_frames: false,
             durable: LogMark::default(),
             deadline: Timestamp::MAX,
             merger,
@@ -264,7 +268,7 @@ impl MediaPaths {
         if !matches!(self.line, Line::Closed(_)) {
             self.line = durable_reason.map_or(Line::Closing, Line::Closed);
             self.merger.close_line();
-            self.deadline = Timestamp::ZERO;
+            (self.deadline, self.awaits_frames) = (Timestamp::ZERO, true);
         }
     }
 
@@ -299,7 +303,8 @@ impl MediaPaths {
                 .set_candidate(self.ownership.candidate.max(Some(number)));
         }
         let frames = self.merger.push_frames(now, number, frames, effects)?;
-        if is_newer_stream || feed != self.merger.get_feed() || self.deadline != Timestamp::MAX {
+        let is_awaited = self.awaits_frames || (number != feed && self.deadline != Timestamp::MAX);
+        if is_newer_stream || feed != self.merger.get_feed() || is_awaited {
             self.advance(now, gateways, effects);
         }
         Ok(frames)
@@ -369,6 +374,10 @@ impl MediaPaths {
                 );
             }
             self.deadline = self.deadline.min(due_at);
+        }
+        self.awaits_frames = self.deadline != Timestamp::MAX;
+        if self.sources.iter().any(|source| self.is_abandoned(source)) {
+            self.deadline = self.deadline.min(now + RESTART_CHECK_INTERVAL);
         }
         let keeps_log_open = self.has_open_source();
         if std::mem::replace(&mut self.keeps_log_open, keeps_log_open) != keeps_log_open {

@@ -275,8 +275,10 @@ impl Playout {
     }
 
     fn record_recall(&mut self, context: &Context) {
-        self.fence.record_recall(context.get_stamp());
-        self.next_due = self.next_due.min(context.now);
+        let stamp = context.get_stamp();
+        self.fence.record_recall(stamp);
+        // The caller of a frozen gateway has heard nothing since its last message.
+        self.next_due = self.next_due.min(stamp.received_at);
     }
 
     /// Returns whether the client may have frames that it has not played.

@@ -365,14 +365,21 @@ impl Controller {
 
     /// Lets the calls of each client that has failed, or that should lose its calls, look for another owner.
     pub(super) fn check_gateways(&mut self) {
-        let indexes: Vec<usize> = (self.clients.iter())
+        let calls: Vec<_> = (self.clients.iter())
             .filter(|(index, client)| {
                 !client.is_live || self.clients.find_move_purpose(*index).is_some()
             })
-            .flat_map(|(_, client)| client.list_call_indexes())
+            .flat_map(|(client_index, client)| {
+                let indexes = client.list_call_indexes().into_iter();
+                indexes.map(move |index| (index, client_index as u32))
+            })
             .collect();
-        for index in indexes {
-            _ = self.advance_paths(index);
+        for (index, client_index) in calls {
+            if (self.calls.get_mut(index))
+                .is_some_and(|hosted| !hosted.paths.has_left_client(client_index))
+            {
+                _ = self.advance_paths(index);
+            }
         }
     }
 

@@ -16,7 +16,7 @@ use crate::{Effect, Route};
 /// How long the log waits for an unreachable gateway's frames: a 60 s partition, and a reconnection.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(65);
 /// How often an unreachable source's gateway is checked for a restart.
-const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OPEN_SOURCE_COUNT: usize = 16;
 /// A frame has 16 bits for its source, and the highest range of CSeq numbers is kept for a BYE.
 const MAX_NUMBER: u32 = 60_000;
@@ -122,6 +122,21 @@ impl MediaPaths {
         }
     }
 
+    /// Returns whether the call continues without `source`, whose gateway is unreachable. Only its
+    /// return, a restart or a timeout changes that.
+    pub(super) fn is_abandoned(&self, source: &Source) -> bool {
+        source.overdue_since.is_some()
+            && (source.phase, self.line) == (Phase::Open, Line::Open)
+            && ![self.ownership.source, self.merger.get_feed()].contains(&source.get_number())
+    }
+
+    /// Returns whether the failure of client `client_index` needs no further decision in this call.
+    pub fn has_left_client(&self, client_index: u32) -> bool {
+        (self.sources.iter())
+            .filter(|source| (source.route).is_some_and(|route| route.client_index == client_index))
+            .all(|source| self.is_abandoned(source))
+    }
+
     /// Merges the pending frames, and ends the sources that are complete or have failed for good.
     pub(super) fn advance_sources(
         &mut self,
@@ -150,11 +165,14 @@ impl MediaPaths {
             self.merger
                 .set_delivering(number, is_reachable && !is_complete);
             finished_indexes.extend((is_complete || has_failed).then_some((index, is_complete)));
-            if is_overdue {
-                self.deadline = self.deadline.min(now + RESTART_CHECK_INTERVAL);
-            }
         }
         self.merger.advance(now, effects);
+        let is_awaited = |source: &Source| {
+            source.overdue_since.is_some() && !source.has_ended() && !self.is_abandoned(source)
+        };
+        if self.sources.iter().any(is_awaited) {
+            self.deadline = self.deadline.min(now + RESTART_CHECK_INTERVAL);
+        }
         for (index, is_complete) in finished_indexes {
             let source = &self.sources[index];
             let number = source.get_number();
