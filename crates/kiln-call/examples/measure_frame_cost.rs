@@ -16,19 +16,21 @@ fn generate_speech() -> Audio {
 
 fn main() {
     println!("size of a call: {} bytes", size_of::<Call>());
-    for (state, audio, is_playing) in [
-        ("silence", SILENCE, false),
-        ("agent speaks", SILENCE, true),
-        ("caller speaks", generate_speech(), false),
+    for (state, audio, is_playing, has_long_fence) in [
+        ("silence", SILENCE, false, true),
+        ("agent speaks", SILENCE, true, true),
+        ("agent speaks, short fence", SILENCE, true, false),
+        ("caller speaks", generate_speech(), false, true),
     ] {
-        let costs_ns = [(); 5].map(|()| measure_frame_ns(audio, is_playing));
+        let costs_ns = [(); 5].map(|()| measure_frame_ns(audio, is_playing, has_long_fence));
         println!("{state}: {costs_ns:?} ns per frame");
     }
 }
 
-fn measure_frame_ns(audio: Audio, is_playing: bool) -> u64 {
+fn measure_frame_ns(audio: Audio, is_playing: bool, has_long_fence: bool) -> u64 {
     let mut context = Context {
         now: Timestamp::from_millis(100_000),
+        has_long_fence,
         ..Default::default()
     };
     let open_call = |index| {
@@ -55,7 +57,7 @@ fn measure_frame_ns(audio: Audio, is_playing: bool) -> u64 {
         let audio = vec![
             generate_speech();
             if is_playing {
-                FRAME_COUNT as usize + 2
+                FRAME_COUNT as usize + 40
             } else {
                 0
             }
@@ -71,15 +73,19 @@ fn measure_frame_ns(audio: Audio, is_playing: bool) -> u64 {
         call.handle_frames([&frame], &mut context);
     }
     context.frames.clear();
+    let mut sent_count = 0;
     let start = Instant::now();
     for _ in 0..FRAME_COUNT {
         context.now += FRAME_DURATION;
         frame.played_frame_count += u32::from(is_playing);
         for call in &mut calls {
             call.handle_frames([std::hint::black_box(&frame)], &mut context);
-            assert_eq!(context.frames.drain(..).count(), usize::from(is_playing));
+            sent_count += context.frames.drain(..).count() as u64;
             context.outputs.clear();
         }
     }
-    start.elapsed().as_nanos() as u64 / (CALL_COUNT * u64::from(FRAME_COUNT))
+    let elapsed = start.elapsed();
+    let expected_count = u64::from(FRAME_COUNT * u32::from(is_playing));
+    assert!((sent_count / CALL_COUNT).abs_diff(expected_count) <= 10);
+    elapsed.as_nanos() as u64 / (CALL_COUNT * u64::from(FRAME_COUNT))
 }

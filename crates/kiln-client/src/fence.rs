@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_audio::detector::measure_frame_level;
+use kiln_audio::detector::measure_sound_level;
 use kiln_protocol::Timestamp;
 use kiln_protocol::frame::{CallerFrame, LONG_FENCE_AGE, SHORT_FENCE_AGE};
 use kiln_protocol::ingest::SoundThresholds;
@@ -47,7 +47,7 @@ impl Fence {
         };
         let level = match frame.keypad != 0 || frame.has_flag(CallerFrame::ON_HOLD) {
             true => u32::MAX,
-            false => measure_frame_level(&frame.audio).into(),
+            false => measure_sound_level(&frame.audio).into(),
         };
         // A loss may hide the start of her speech, but stops no audio that is playing.
         let has_loss = frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);

@@ -51,10 +51,10 @@ impl EchoModel {
         self.matched_frame_count >= CONFIRMATION_FRAMES
     }
 
-    /// Returns the highest level that the echo of audio with `played_level` has, or 0 without a confirmed echo.
+    /// Returns the highest level that the echo of audio with `played_level` can have.
     pub fn predict_peak_level(&self, played_level: Level) -> Level {
         let min_loss = self.losses.into_iter().fold(u8::MAX, u8::min);
-        played_level.saturating_sub(min_loss).saturating_add(MARGIN) * u8::from(self.is_confirmed())
+        played_level.saturating_sub(min_loss).saturating_add(MARGIN)
     }
 
     #[inline]

@@ -20,8 +20,8 @@ const SOUND_RATIO: f32 = 4.0;
 const MIN_SOUND_LEVEL: Level = level_from_dbfs(-54);
 /// A frame this loud is prominent at once, unless it is an echo.
 const LOUD_LEVEL: Level = level_from_dbfs(-20);
-/// A client's threshold is 4 dB above the noise, which is 2 dB below a sound.
-const THRESHOLD_MARGIN: u8 = 8;
+/// [`SOUND_RATIO`] as a difference of levels: 6 dB.
+const SOUND_MARGIN: u8 = 12;
 /// A quieter voiced sound is prominent from this frame on, which excludes clicks and drips.
 const PROMINENT_RUN_FRAMES: u8 = 3;
 /// The same for a sound without a pitch, which may be a whisper.
@@ -51,6 +51,12 @@ pub enum Activity {
     Strong,
     /// Probably the caller, to whom the agent must yield.
     Prominent,
+}
+
+/// Returns the level of `frame` as the detector measures it, without DC and the lowest frequencies.
+#[inline]
+pub fn measure_sound_level(frame: &Frame) -> Level {
+    level_from_power(measure_band_powers(frame).iter().sum())
 }
 
 /// Classifies the frames of one call.
@@ -184,11 +190,11 @@ impl VoiceDetector {
         self.echo.is_confirmed()
     }
 
-    /// Returns a level that the caller's speech reaches, and that the line's noise and the echo of
+    /// Returns a [`measure_sound_level`] that the caller's speech reaches, and that the line's noise and the echo of
     /// audio with `played_level` do not. A client flags frames by it, without a detector of its own.
     pub fn compute_sound_threshold(&self, played_level: Level) -> Level {
         let noise_level = self.noise.as_ref().map_or(0, NoiseFloor::get_total_level);
-        (noise_level.saturating_add(THRESHOLD_MARGIN))
+        (noise_level.saturating_add(SOUND_MARGIN))
             .max(self.compute_prominent_level())
             .clamp(MIN_SOUND_LEVEL, LOUD_LEVEL)
             .max(self.echo.predict_peak_level(played_level))
@@ -292,6 +298,31 @@ mod tests {
             classify_frames(&mut detector, &generate_tone(-35.0), -20, 9),
             Activity::Sound
         );
+    }
+
+    #[test]
+    fn sound_threshold_lies_between_the_line_and_speech() {
+        let hum = crate::g711::encode_frame(&std::array::from_fn(|index| {
+            (1_500.0 * (index as f32 * std::f32::consts::TAU / 160.0).sin()) as i16
+        }));
+        // The last line returns the agent's audio with a loss of 15 dB.
+        for (line, played_dbfs) in [
+            (hum, -127),
+            (generate_tone(-35.0), -127),
+            (generate_tone(-30.0), -15),
+        ] {
+            let mut detector = VoiceDetector::default();
+            if played_dbfs > -127 {
+                classify_frames(&mut detector, &crate::SILENT_FRAME, -127, 30);
+            }
+            classify_frames(&mut detector, &line, played_dbfs, 30);
+            let threshold = detector.compute_sound_threshold(level_from_dbfs(played_dbfs));
+            let levels = [&line, &generate_tone(-18.0)].map(measure_sound_level);
+            assert!(
+                levels[0] < threshold && threshold <= levels[1],
+                "{threshold} {levels:?}"
+            );
+        }
     }
 
     #[test]

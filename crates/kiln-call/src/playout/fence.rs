@@ -12,8 +12,8 @@ use kiln_protocol::ingest::{SetFence, SoundThresholds};
 /// The fence ages on the controller's clock, with a margin for the rates of the two clocks.
 const SHORT_FENCE_WAIT: Duration = SHORT_FENCE_AGE.saturating_add(Duration::from_millis(20));
 const LONG_FENCE_WAIT: Duration = LONG_FENCE_AGE.saturating_add(Duration::from_millis(50));
-/// A threshold that has changed by at most 2 dB is not sent again.
-const THRESHOLD_TOLERANCE: u32 = 4;
+/// A threshold that has changed by at most 1 dB is not sent again.
+const THRESHOLD_TOLERANCE: u32 = 2;
 
 /// The newest client clock that the controller has handled, which is its newest stamp.
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]

@@ -11,9 +11,18 @@ use kiln_protocol::{Audio, Epoch, FRAME_BYTES};
 use crate::harness::Harness;
 
 /// -8 dBFS, above both thresholds.
-const LOUD: Audio = [0x18; FRAME_BYTES];
+const LOUD: Audio = build_square_wave(0x18);
 /// -32 dBFS, between them.
-const QUIET: Audio = [0x51; FRAME_BYTES];
+const QUIET: Audio = build_square_wave(0x51);
+
+const fn build_square_wave(code: u8) -> Audio {
+    let (mut audio, mut index) = ([code; FRAME_BYTES], 0);
+    while index < FRAME_BYTES {
+        audio[index] |= 0x80;
+        index += 2;
+    }
+    audio
+}
 
 fn set_fence(harness: &mut Harness, serial: u32, is_granted: bool) {
     let thresholds = is_granted.then_some(SoundThresholds {
