@@ -34,6 +34,12 @@ impl Reply {
         self.expect_answer(AnswerKind::Digits)
     }
 
+    /// Tells the turn policy that the reply asks for yes or no, and offers a single key as an answer.
+    pub fn expect_yes_no_or_key(mut self) -> Self {
+        self.plan.expectation.digit_count = 1;
+        self.expect_answer(AnswerKind::YesNo)
+    }
+
     /// Runs `action` once the step is durable. A later step receives its result.
     pub fn with_action(mut self, action: Action) -> Self {
         self.plan.actions.push(action.0);

@@ -203,6 +203,7 @@ impl Step<'_> {
                 reply.expect_digits(CODE_DIGITS as u32)
             }
             AnswerKind::Digits => reply.expect_digits(POLICY_DIGITS as u32),
+            AnswerKind::YesNo if remark == Some(Text::AnswerHint) => reply.expect_yes_no_or_key(),
             kind => reply.expect_answer(kind),
         }
     }

@@ -148,6 +148,21 @@ fn complete_answer_to_a_closed_question_ends_the_turn() {
 }
 
 #[test]
+fn lone_key_ends_an_answer_only_if_the_question_offered_it() {
+    for (transcript, digit_count, expected_ms) in [
+        ("1", 1, 900),
+        ("1", 0, PROTECTED_WAIT_MS),
+        ("1 4", 1, PROTECTED_WAIT_MS),
+    ] {
+        let mut pause = build_pause(transcript);
+        pause.is_keypad = true;
+        pause.expectation.set_kind(AnswerKind::YesNo);
+        pause.expectation.digit_count = digit_count;
+        assert_eq!(decide_wait_ms(&pause, 10), expected_ms, "{pause:?}");
+    }
+}
+
+#[test]
 fn frequent_pauses_lengthen_a_doubtful_wait() {
     let [frequent_ms, rare_ms] = [3, 30].map(|words_per_pause| {
         let mut pause = Pause {
