@@ -12,7 +12,7 @@ const NOISY_LINE_LATENESS_FACTOR: f32 = 4.0;
 const LONG_WAIT_COST_MS: f32 = 15_000.0;
 const MAX_SHORT_WAIT_MS: u32 = 2_220;
 /// On a line with gaps, the cost of missing the goal by over [`DEAD_AIR_MARGIN_MS`].
-const DEAD_AIR_COST_MS: f32 = 9_000.0;
+const DEAD_AIR_COST_MS: f32 = 20_000.0;
 const DEAD_AIR_MARGIN_MS: u32 = 300;
 /// The cost of starting between two sentences, relative to that of starting inside one.
 const EARLY_START_SEVERITY: f32 = 0.06;
