@@ -17,6 +17,8 @@ class Action:
     tool: str
     arguments: str
     release: Json | None
+    # The record by which the executor may send it after the call.
+    deferral: Json | None
     statuses: list[int]
     # The request for consent that the action belongs to.
     consent: Json | None
@@ -25,6 +27,7 @@ class Action:
 def list_actions(history: History) -> Iterator[Action]:
     for call in history.calls:
         releases = call.get_records("action_released")
+        deferrals = call.get_records("execution_deferred")
         results = call.get_records("action_finished")
         for step in call.get_records("step_committed"):
             requests: list[tuple[Json, Json | None]] = [(a, None) for a in step["plan"]["actions"]]
@@ -42,6 +45,7 @@ def list_actions(history: History) -> Iterator[Action]:
                     action["tool"],
                     action["arguments"],
                     next((release for release in releases if release["id"] == record_id), None),
+                    next((record for record in deferrals if record["id"] == record_id), None),
                     [result["status"] for result in results if result["id"] == record_id],
                     consent,
                 )

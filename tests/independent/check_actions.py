@@ -24,7 +24,7 @@ def check_requests_committed(history: History) -> Iterator[str]:
     allowed = {
         (action.call.call_id, action.key, action.tool, action.arguments)
         for action in list_actions(history)
-        if action.tool != "pay_offer" or action.release
+        if action.tool != "pay_offer" or action.release or action.deferral
     }
     for action in list_actions(history):
         notice = action.consent and action.consent["notification"]

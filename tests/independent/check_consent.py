@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import dialogue_pb2
 from actions import Action, list_actions, select_applied
-from history import CONFIRMS_SILENCE, SUPPRESSED, Call, History, LoggedFrame, SpokenWord
+from history import CONFIRMS_SILENCE, SUPPRESSED, Call, History, Json, LoggedFrame, SpokenWord
 from scripted_audio import FRAME_US, REPLY
 
 HOLD_FRAME_COUNT = 150
@@ -113,9 +113,18 @@ def count_sent_frames(call: Call, logged_frame_count: int) -> int:
 
 def check_payouts_approved(history: History) -> Iterator[str]:
     for action in list_actions(history):
-        if action.tool == "pay_offer" and action.release:
-            for problem in check_release(action, action.release["frame_count"], history):
+        if action.tool == "pay_offer" and (record := action.release or action.deferral):
+            for problem in check_release(action, record["frame_count"], history):
                 yield f"{action.action_id}: {problem}"
+        if action.deferral and not has_agreed_to_deferral(action.call, action.deferral):
+            yield f"{action.action_id}: the caller had not agreed to a payment after the call"
+
+
+def has_agreed_to_deferral(call: Call, record: Json) -> bool:
+    end_frame = count_sent_frames(call, record["frame_count"])
+    intents = [word.intent for word in call.words if word.first_frame < end_frame]
+    decisions = [intent for intent in intents if intent in ("deferral", *WITHDRAWAL_INTENTS)]
+    return decisions[-1:] == ["deferral"]
 
 
 def check_release(action: Action, logged_frame_count: int, history: History) -> Iterator[str]:

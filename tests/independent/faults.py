@@ -77,6 +77,7 @@ MIXES = {
     "extended": FaultMix(EXTENDED, (0.1, 6), 1),
     "long": FaultMix(EXTENDED, (8, 25), 2),
     "prolonged": FaultMix(PROLONGED, (35, 58), 1),
+    "archive": FaultMix([("unmount", "archive")], (20, 40), 1),
     "overlapping": FaultMix(EXTENDED + OUTAGES, (0.1, 5), 3),
     "outages": FaultMix(OUTAGES, (0.5, 14), 1),
     "gateways": FaultMix(GATEWAYS, (0.1, 14), 2),

@@ -319,6 +319,13 @@ def remove_release(history: History, call: Call) -> None:
     remove_records(call, "action_released")
 
 
+@expect_violation("actions_uncommitted", "had not agreed to a payment after the call")
+def defer_without_agreement(history: History, call: Call) -> None:
+    for record in call.records:
+        if "action_released" in record["kind"]:
+            record["kind"] = {"execution_deferred": record["kind"]["action_released"]}
+
+
 @expect_violation("actions_uncommitted", "had not approved")
 def say_yes_to_another_question(history: History, call: Call) -> None:
     call.words = [word._replace(intent="presence") for word in call.words]
