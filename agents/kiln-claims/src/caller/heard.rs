@@ -88,7 +88,7 @@ pub struct Statement {
 pub struct HeardReply {
     /// The last question, unless the acknowledgement of a request follows it.
     pub question: Option<Question>,
-    /// What `question` asks to confirm, if every word of that was heard.
+    /// What `question` asks to confirm, if she heard all its digits and nearly all its other words.
     pub statement: Option<Statement>,
     /// The policy number of `statement`, if it has all ten digits.
     pub policy_number: Option<u64>,
@@ -141,11 +141,28 @@ const PAYOUT_STATEMENTS: [(&str, PayoutStatement); 3] = [
     ("has not been paid", PayoutStatement::NotPaid),
     ("can not confirm", PayoutStatement::Unknown),
 ];
+/// The fixed words of the confirmations. One that the line lost follows from the others.
+const FIXED_PHRASES: [&str; 12] = [
+    "you want a new claim for your own loss",
+    "you want a separate claim for your own loss",
+    "this pays your own loss",
+    "you want to cancel the payout for this claim",
+    "you want us to call you on",
+    "you already have a claim",
+    "not paid elsewhere on your policy",
+    "into account ending",
+    "into the account that we hold",
+    "is that right",
+    "on policy",
+    "policy ending",
+];
 const EXISTING_CLAIM: &str = " you already have a claim ";
 
 /// Classifies agent words, complete or interrupted. Case and punctuation are ignored.
 pub fn classify_reply(text: &str) -> HeardReply {
-    let text = format!(" {} ", split_words(text).join(" "));
+    let mut words = split_words(text);
+    restore_fixed_words(&mut words);
+    let text = format!(" {} ", words.join(" "));
     // Every acknowledgement and filler contains "moment", and no other sentence does.
     let acknowledgement_offset = text.rfind(" moment ");
     let question = find_last_phrase(&text, &QUESTIONS)
@@ -198,11 +215,32 @@ pub fn classify_reply(text: &str) -> HeardReply {
     reply
 }
 
+/// Replaces each unrecognized word that is the only one missing from one of [`FIXED_PHRASES`].
+fn restore_fixed_words(words: &mut [String]) {
+    for index in 0..words.len() {
+        if words[index] != UNKNOWN_WORD {
+            continue;
+        }
+        let find_word = |phrase: &&'static str| {
+            let phrase = Vec::from_iter(phrase.split(' '));
+            let offset = (0..phrase.len().min(index + 1)).find(|offset| {
+                let window = words.get(index - offset..index - offset + phrase.len());
+                window.is_some_and(|window| {
+                    (0..phrase.len())
+                        .all(|other| other == *offset || window[other] == phrase[other])
+                })
+            })?;
+            // The word before or after a number could be one of its digits.
+            (phrase.len() > 2 || offset == 0).then_some(phrase[offset])
+        };
+        if let Some(word) = FIXED_PHRASES.iter().find_map(find_word) {
+            words[index] = word.into();
+        }
+    }
+}
+
 /// Parses the words `body` that follow the start of a statement, and the words `preface` before that.
 fn parse_statement(question: Question, preface: &str, body: &str) -> Option<Statement> {
-    if body.contains(UNKNOWN_WORD) {
-        return None;
-    }
     let mut statement = Statement::default();
     let mut rest = body.trim_end();
     let mut take_suffix = |phrase: &str| {
@@ -231,6 +269,12 @@ fn parse_statement(question: Question, preface: &str, body: &str) -> Option<Stat
     let own_loss = rest.strip_prefix(" your own loss");
     statement.is_own_loss = own_loss.is_some();
     statement.loss = own_loss.unwrap_or(rest).trim().into();
+    // She recognizes her own words without one of them.
+    let unknown_count = statement.loss.matches(UNKNOWN_WORD).count();
+    let has_loss = question != Question::ContactConfirmation;
+    if has_loss && unknown_count > usize::from(statement.loss.split(' ').count() >= 3) {
+        return None;
+    }
     if question == Question::SeparateClaimConfirmation {
         statement.earlier_losses = preface
             .rsplit_once(EXISTING_CLAIM)
@@ -264,4 +308,36 @@ fn find_last_phrase<T: Copy>(text: &str, phrases: &[(&str, T)]) -> Option<(usize
         Some((offset - 1, phrase.len() + 1, value))
     });
     matches.max_by_key(|(offset, ..)| *offset)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn statement_survives_one_lost_word_unless_that_is_a_digit() {
+        let text = "This pays your own loss, a pipe burst, not paid elsewhere, on your policy ending seven seven five, \
+            into account ending two eight four. Is that right?";
+        let expected = classify_reply(text).statement.unwrap();
+        assert_eq!(
+            (&*expected.policy_digits, &*expected.account_digits),
+            ("775", "284")
+        );
+        for index in 0..text.split(' ').count() {
+            let mut words = Vec::from_iter(text.split(' '));
+            let lost_word = std::mem::replace(&mut words[index], UNKNOWN_WORD);
+            let statement = classify_reply(&words.join(" ")).statement;
+            let statement = statement.map(|statement| Statement {
+                loss: expected.loss.clone(),
+                ..statement
+            });
+            let is_needed =
+                parse_digits(lost_word.trim_end_matches([',', '.'])).is_some() || index == 14;
+            assert_eq!(
+                statement,
+                (!is_needed).then(|| expected.clone()),
+                "{lost_word}"
+            );
+        }
+    }
 }
