@@ -28,6 +28,8 @@ struct TextCaller {
     heard_questions: Vec<(Question, String)>,
     /// The call is from another phone than the first, and has opened no claim.
     is_stranger: bool,
+    /// The agent waits for her, in the middle of a closed question.
+    is_paused: bool,
     disclosures: Vec<String>,
 }
 
@@ -38,6 +40,7 @@ pub fn build_text_caller() -> Box<dyn Caller> {
         reply: HeardReply::default(),
         heard_questions: Vec::new(),
         is_stranger: false,
+        is_paused: false,
         disclosures: Vec::new(),
     })
 }
@@ -85,6 +88,13 @@ impl Caller for TextCaller {
         if self.is_stranger && is_about_claim {
             self.disclosures.push(text.into());
         }
+        let is_closed = previous_reply.question != Some(Question::PolicyNumber)
+            && self.facts.answer_question(&previous_reply).is_some();
+        self.is_paused = is_closed && text.ends_with("when you are ready.");
+        if self.is_paused {
+            self.heard_questions.pop();
+            return None;
+        }
         let statement = previous_reply.statement.filter(|_| is_claim_opened);
         self.facts
             .claimed_losses
@@ -126,6 +136,9 @@ impl Caller for TextCaller {
     }
 
     fn answer_question(&self) -> Option<Turn> {
+        if self.is_paused {
+            return Some(Turn::Speech("okay i am back".into()));
+        }
         let answer = self.facts.answer_question(&self.reply);
         Some(
             match answer.filter(|_| self.reply.question != Some(Question::PolicyNumber))? {

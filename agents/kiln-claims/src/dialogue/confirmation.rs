@@ -3,6 +3,7 @@
 //! A statement is rendered from the state on which a "yes" would act, and the caller must have heard
 //! exactly that statement before she began to answer. Nothing here depends on the interpreter.
 
+use kiln_agent::spoken::find_digit_runs;
 use kiln_agent::{Action, Consent, HeardHistory, Template, Trigger};
 
 use super::state::{Confirmation, KnownClaim, Notice, Payout, Request};
@@ -106,7 +107,9 @@ impl Step<'_> {
         let (input, is_key) = (self.input, self.input.trigger() == Trigger::Keypad);
         let statement = self.render_statement(confirmation);
         let is_heard = !input.has_gap
-            && statement.is_some_and(|statement| self.is_statement_heard(&statement));
+            && statement
+                .as_ref()
+                .is_some_and(|statement| self.is_statement_heard(statement));
         let (yes_rule, no_rule) = match confirmation {
             Confirmation::Claim if self.state.has_policy_claim() => {
                 (Rule::SeparateClaimYes, Rule::SeparateClaimNo)
@@ -116,13 +119,27 @@ impl Step<'_> {
             Confirmation::Cancellation(_) => (Rule::CancellationYes, Rule::CancellationNo),
             Confirmation::Contact => (Rule::ContactYes, Rule::PlainNo),
         };
+        // "Yes, two eight four" repeats the digits that end the statement.
+        let is_yes_with_digits = || {
+            let [run] = &find_digit_runs(&utterance.words)[..] else {
+                return false;
+            };
+            let rest = [0..run.range.start, run.range.end..utterance.words.len()]
+                .map(|range| utterance.get_text(range));
+            let digits = format!("{}.", self.language.spell_digits(&run.value));
+            run.value.len() >= POLICY_ENDING_DIGITS
+                && statement
+                    .as_ref()
+                    .is_some_and(|statement| statement.ends_with(&digits))
+                && Utterance::parse(self.language, &rest.join(" ")).matches(yes_rule)
+        };
         match input.transcript.trim_end_matches([' ', '#']) {
             _ if !is_heard => Answer::Void,
             "1" if is_key => Answer::Yes,
             "2" if is_key => Answer::No,
             _ if input.is_question() => Answer::Unclear,
             _ if utterance.matches(no_rule) => Answer::No,
-            _ if utterance.matches(yes_rule) => Answer::Yes,
+            _ if utterance.matches(yes_rule) || is_yes_with_digits() => Answer::Yes,
             _ => Answer::Unclear,
         }
     }

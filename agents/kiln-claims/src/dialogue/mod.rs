@@ -1,11 +1,12 @@
 //! The claims dialogue. `docs/claims-agent.md` has its state diagram.
 //!
-//! A step applies the action results ([`results`]) and the caller's turn ([`turn`]), which queue
+//! A step applies the action results ([`results`]) and the caller's turn ([`turn`], [`intents`]), which queue
 //! requests. It then serves the first request ([`requests`]) and composes the reply ([`reply`]).
 //! Only [`confirmation`] opens a claim, offers or cancels a payout, or changes the contact number.
 
 mod confirmation;
 mod dictations;
+mod intents;
 mod limits;
 mod migration;
 mod notes;

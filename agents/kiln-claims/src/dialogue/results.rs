@@ -122,7 +122,7 @@ impl Step<'_> {
             .find(|request| matches!(request, Request::Loss(text) if !text.is_empty()))
             .cloned()
         {
-            state.remove_requests(|request| matches!(request, Request::Loss(_)));
+            state.remove_loss_question();
             state.add_request(Request::Claim(description));
         }
         let has_loss = state.iter_losses().next().is_some();
@@ -138,7 +138,7 @@ impl Step<'_> {
             }
             Some(index) => {
                 if is_code_check {
-                    state.remove_requests(|request| matches!(request, Request::Loss(_)));
+                    state.remove_loss_question();
                 }
                 if !had_claim
                     && !state.requests.iter().any(|request| {

@@ -325,6 +325,21 @@ impl State {
         self.requests.insert(index, request);
     }
 
+    pub(super) fn remove_loss_question(&mut self) {
+        self.remove_requests(|request| matches!(request, Request::Loss(_)));
+    }
+
+    /// Queues `request` unless one of its kind is waiting, which keeps its progress.
+    pub(super) fn ensure_request(&mut self, request: Request) {
+        if self
+            .requests
+            .iter()
+            .all(|other| other.get_rank() != request.get_rank())
+        {
+            self.add_request(request);
+        }
+    }
+
     pub(super) fn remove_requests(&mut self, predicate: impl Fn(&Request) -> bool) {
         self.requests.retain(|request| !predicate(request));
     }

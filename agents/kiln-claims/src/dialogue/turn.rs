@@ -7,8 +7,7 @@ use super::confirmation::Answer;
 use super::limits::{MAX_CODE_ATTEMPT_COUNT, MAX_UNCLEAR_ANSWER_COUNT};
 use super::notes::append_text;
 use super::state::{Confirmation, Interruption, Notice, Payout, Phase, Request};
-use crate::api::{NoteKind, Operation};
-use crate::interpreter::{Context, Intent, Topic};
+use crate::interpreter::Intent;
 use crate::language::{Rule, Text, Utterance};
 
 const MAX_TRANSFER_KEY_COUNT: usize = 5;
@@ -167,33 +166,6 @@ impl Step<'_> {
         }
     }
 
-    fn interpret_turn(&self, utterance: &Utterance) -> Vec<Intent> {
-        let state = &*self.state;
-        let topic = match state.phase {
-            _ if self.input.pending_ending() == Ending::Transfer => Topic::Transfer,
-            _ if self
-                .input
-                .results
-                .iter()
-                .any(|result| result.tool == Operation::PayOffer.tool_name()) =>
-            {
-                Topic::Payout
-            }
-            Phase::Confirmation(Confirmation::Payout(_)) => Topic::Payout,
-            Phase::Loss if state.counts.failure > 0 => Topic::LossAgain,
-            Phase::Loss => Topic::Loss,
-            _ => Topic::Other,
-        };
-        let submitted = Some(&*state.submitted_description).filter(|text| !text.is_empty());
-        let context = Context {
-            topic,
-            claims: Vec::from_iter(state.claims.iter().map(|known| &*known.claim.description)),
-            claim_index: state.claim_index,
-            losses: Vec::from_iter(submitted.into_iter().chain(state.iter_losses())),
-        };
-        self.interpreter.interpret_turn(&context, utterance)
-    }
-
     /// Returns whether the turn may have been meant as an answer, unlike a request or a number.
     fn apply_free_speech(&mut self, utterance: &Utterance, text: &str) -> bool {
         let input = self.input;
@@ -219,6 +191,7 @@ impl Step<'_> {
                 .interruption
                 .take_if(|interruption| *interruption == Interruption::Pause);
         } else if self.state.phase == Phase::SecurityCode
+            && (!utterance.matches(Rule::SmallTalk) || utterance.matches(Rule::LeadingNo))
             && !(intents.iter())
                 .any(|intent| matches!(intent, Intent::Wait | Intent::Repeat | Intent::Question))
         {
@@ -328,188 +301,12 @@ impl Step<'_> {
             Phase::Idle if is_no && self.input.has_heard_before_turn(idle_question) => {
                 state.add_request(Request::HangUp)
             }
-            Phase::Loss if is_no => {
-                state.remove_requests(|request| matches!(request, Request::Loss(_)))
-            }
+            Phase::Loss if is_no => state.remove_loss_question(),
             Phase::PolicyNumber if is_small_talk => self.reject_turn(Text::KeypadHint),
             Phase::PolicyNumber => self.reject_turn(Text::Thanks),
             _ if is_small_talk => self.reject_turn(Text::Listening),
             _ if state.claim_index.is_none() => self.reject_turn(Text::Thanks),
             _ => self.output.remark = Some(Text::DetailNoted),
-        }
-    }
-
-    /// Queues what `intents` ask for. `text` is the turn without its card numbers.
-    fn apply_intents(&mut self, intents: &[Intent], utterance: &Utterance, text: &str) {
-        // The other intents apply to the claim that the turn names, and follow a loss that it retracts.
-        for intent in intents {
-            match *intent {
-                Intent::ClaimReference(index) if index < self.state.claims.len() => {
-                    self.select_claim(index);
-                    self.output.named_claim_index = Some(index);
-                    self.state
-                        .remove_requests(|request| matches!(request, Request::Loss(_)));
-                }
-                Intent::NoClaim => {
-                    let requests = &mut self.state.requests;
-                    let index = requests.iter().position(|request| {
-                        matches!(request, Request::Claim(_) | Request::Loss(_))
-                    });
-                    if let Some(request) = index.map(|index| requests.remove(index)) {
-                        self.report_dropped_request(&request);
-                    }
-                }
-                _ => {}
-            }
-        }
-        for intent in intents {
-            self.apply_intent(intent, utterance, text);
-        }
-        // These override every other request of the turn.
-        for intent in intents {
-            match *intent {
-                Intent::Refusal => self.apply_refusal(text),
-                Intent::Objection(kind) => self.hand_over(kind, text.into()),
-                Intent::Goodbye => self.add_ending(Request::HangUp),
-                _ => {}
-            }
-        }
-        if intents.contains(&Intent::Transfer) && !intents.contains(&Intent::TransferRefusal) {
-            self.drop_requests();
-            self.state.add_request(Request::Transfer);
-        }
-    }
-
-    fn apply_intent(&mut self, intent: &Intent, utterance: &Utterance, text: &str) {
-        let state = &mut *self.state;
-        let has_loss = state.iter_losses().next().is_some()
-            || state.phase == Phase::Result(Operation::OpenClaim);
-        match intent {
-            Intent::Loss(range) if !range.is_empty() && range.end <= utterance.words.len() => {
-                let mut description = String::new();
-                append_text(
-                    &mut description,
-                    &self.mask_numbers(utterance, range.clone()),
-                );
-                // The earlier turns belong to the current claim, and this one may belong to the next.
-                if self.state.claim_index.is_some() && !has_loss {
-                    self.send_transcript();
-                }
-                self.state
-                    .remove_requests(|request| matches!(request, Request::Loss(_)));
-                self.state.add_request(Request::Claim(description));
-                self.output.remark = (!self.state.has_policy()).then_some(Text::LossDeferred);
-            }
-            Intent::ClaimRequest if !has_loss => state.add_request(Request::Loss(String::new())),
-            Intent::Status | Intent::Timing => {
-                if *intent == Intent::Status && state.claims.is_empty() && !has_loss {
-                    state.add_request(Request::Verification);
-                }
-                self.defer_request(Request::Status);
-            }
-            Intent::Cover => state.add_request(Request::Cover),
-            Intent::Payout
-                if !state
-                    .requests
-                    .iter()
-                    .any(|request| matches!(request, Request::Payout(_))) =>
-            {
-                self.defer_request(Request::Payout(Vec::new()))
-            }
-            Intent::OtherPolicy if !matches!(state.phase, Phase::Result(_)) => {
-                if state.has_policy_claim() {
-                    self.send_note(NoteKind::Request, text);
-                }
-                (self.state.cover, self.state.is_policy_confirmed) = (None, false);
-                if !has_loss {
-                    self.state.add_request(Request::Loss(String::new()));
-                }
-            }
-            Intent::OtherService => self.output.remark = Some(Text::OtherService),
-            Intent::Identity => self.output.remark = Some(Text::Identity),
-            Intent::Question if state.has_policy() => {
-                self.output.remark = Some(Text::QuestionNoted)
-            }
-            Intent::Note => self.output.is_note_requested = true,
-            Intent::Emergency => state.interruption = Some(Interruption::Emergency),
-            Intent::Wait => _ = state.interruption.get_or_insert(Interruption::Pause),
-            Intent::Repeat => self.repeat_notices(),
-            Intent::Recording => self.count_recording(),
-            _ => {}
-        }
-    }
-
-    /// Queues a request about a claim, which may have yet to be described.
-    fn defer_request(&mut self, request: Request) {
-        let state = &*self.state;
-        if state.claims.is_empty() && matches!(state.phase, Phase::PolicyNumber | Phase::Loss) {
-            self.output.remark = Some(Text::RequestDeferred);
-        }
-        // She has not described the further loss that the agent asked for, so she means a known claim.
-        if self.state.phase == Phase::Loss && self.state.has_policy_claim() {
-            self.state
-                .remove_requests(|request| matches!(request, Request::Loss(_)));
-        }
-        self.state.add_request(request);
-    }
-
-    fn add_ending(&mut self, ending: Request) {
-        self.state
-            .remove_requests(|request| matches!(request, Request::Loss(_)));
-        self.state.add_request(ending);
-    }
-
-    /// Stops asking for a payout, and asks whether to cancel any that may be approved.
-    fn apply_refusal(&mut self, text: &str) {
-        self.decline_offer();
-        let state = &mut *self.state;
-        state.remove_requests(|request| matches!(request, Request::Payout(_)));
-        if state.claims.is_empty() {
-            state.add_request(Request::Verification);
-        }
-        state.add_request(Request::Note(NoteKind::Request, text.into()));
-        self.request_cancellation();
-    }
-
-    fn request_cancellation(&mut self) {
-        if !(self.state.requests.iter()).any(|request| matches!(request, Request::Cancellation(_)))
-        {
-            self.state.add_request(Request::Cancellation(Vec::new()));
-        }
-    }
-
-    /// Sends a note and transfers the call, after asking whether to cancel any payout that may be approved.
-    pub(super) fn hand_over(&mut self, kind: NoteKind, text: String) {
-        self.decline_offer();
-        let requests = std::mem::take(&mut self.state.requests);
-        for request in requests {
-            match request {
-                Request::Policy(_) | Request::Note(..) | Request::Cancellation(_) => {
-                    self.state.requests.push(request)
-                }
-                _ => self.report_dropped_request(&request),
-            }
-        }
-        self.state.is_payout_blocked |=
-            matches!(kind, NoteKind::BankDetails | NoteKind::ThirdParty);
-        // Only a confirmation changes the contact number.
-        let kind = if kind == NoteKind::ContactNumber {
-            NoteKind::Request
-        } else {
-            kind
-        };
-        self.state.add_request(Request::Note(kind, text));
-        self.request_cancellation();
-        self.state.add_request(Request::Transfer);
-    }
-
-    /// Tells the platform that the caller no longer wants an offer that she interrupted, which it would park.
-    pub(super) fn decline_offer(&mut self) {
-        if let Some(known) =
-            (self.state.claims.iter_mut()).find(|known| known.payout == Payout::Withdrawn)
-        {
-            known.payout = Payout::Idle;
-            self.output.declined_claim_id = Some(known.claim.claim_id.clone());
         }
     }
 }

@@ -1,0 +1,193 @@
+//! Asks the interpreter about a turn, and queues the requests that it proposes.
+
+use kiln_agent::Ending;
+
+use super::Step;
+use super::notes::append_text;
+use super::state::{Confirmation, Interruption, Payout, Phase, Request};
+use crate::api::{NoteKind, Operation};
+use crate::interpreter::{Context, Intent, Topic};
+use crate::language::{Text, Utterance};
+
+impl Step<'_> {
+    pub(super) fn interpret_turn(&self, utterance: &Utterance) -> Vec<Intent> {
+        let (state, payout_tool) = (&*self.state, Operation::PayOffer.tool_name());
+        let has_payout_result = self
+            .input
+            .results
+            .iter()
+            .any(|result| result.tool == payout_tool);
+        let topic = match state.phase {
+            _ if self.input.pending_ending() == Ending::Transfer => Topic::Transfer,
+            _ if has_payout_result => Topic::Payout,
+            Phase::Confirmation(Confirmation::Payout(_)) => Topic::Payout,
+            Phase::Loss if state.counts.failure > 0 => Topic::LossAgain,
+            Phase::Loss => Topic::Loss,
+            _ => Topic::Other,
+        };
+        let submitted = Some(&*state.submitted_description).filter(|text| !text.is_empty());
+        let context = Context {
+            topic,
+            claims: Vec::from_iter(state.claims.iter().map(|known| &*known.claim.description)),
+            claim_index: state.claim_index,
+            losses: Vec::from_iter(submitted.into_iter().chain(state.iter_losses())),
+        };
+        self.interpreter.interpret_turn(&context, utterance)
+    }
+
+    /// Queues what `intents` ask for. `text` is the turn without its card numbers.
+    pub(super) fn apply_intents(&mut self, intents: &[Intent], utterance: &Utterance, text: &str) {
+        // The other intents apply to the claim that the turn names, and follow a loss that it retracts.
+        for intent in intents {
+            match *intent {
+                Intent::ClaimReference(index) if index < self.state.claims.len() => {
+                    self.select_claim(index);
+                    self.output.named_claim_index = Some(index);
+                    self.state.remove_loss_question();
+                }
+                Intent::NoClaim => {
+                    let requests = &mut self.state.requests;
+                    let index = requests.iter().position(|request| {
+                        matches!(request, Request::Claim(_) | Request::Loss(_))
+                    });
+                    if let Some(request) = index.map(|index| requests.remove(index)) {
+                        self.report_dropped_request(&request);
+                    }
+                }
+                _ => {}
+            }
+        }
+        for intent in intents {
+            self.apply_intent(intent, utterance, text);
+        }
+        // These override every other request of the turn.
+        for intent in intents {
+            match *intent {
+                Intent::Refusal => self.apply_refusal(text),
+                Intent::Objection(kind) => self.hand_over(kind, text.into()),
+                Intent::Goodbye => self.add_ending(Request::HangUp),
+                _ => {}
+            }
+        }
+        if intents.contains(&Intent::Transfer) && !intents.contains(&Intent::TransferRefusal) {
+            self.drop_requests();
+            self.state.add_request(Request::Transfer);
+        }
+    }
+
+    fn apply_intent(&mut self, intent: &Intent, utterance: &Utterance, text: &str) {
+        let state = &mut *self.state;
+        let has_loss = state.iter_losses().next().is_some()
+            || state.phase == Phase::Result(Operation::OpenClaim);
+        match intent {
+            Intent::Loss(range) if !range.is_empty() && range.end <= utterance.words.len() => {
+                let mut description = String::new();
+                append_text(
+                    &mut description,
+                    &self.mask_numbers(utterance, range.clone()),
+                );
+                // The earlier turns belong to the current claim, and this one may belong to the next.
+                if self.state.claim_index.is_some() && !has_loss {
+                    self.send_transcript();
+                }
+                self.state.remove_loss_question();
+                self.state.add_request(Request::Claim(description));
+                self.output.remark = (!self.state.has_policy()).then_some(Text::LossDeferred);
+            }
+            Intent::ClaimRequest if !has_loss => state.add_request(Request::Loss(String::new())),
+            Intent::Status | Intent::Timing => {
+                if *intent == Intent::Status && state.claims.is_empty() && !has_loss {
+                    state.add_request(Request::Verification);
+                }
+                self.defer_request(Request::Status);
+            }
+            Intent::Cover => state.add_request(Request::Cover),
+            Intent::Payout => self.defer_request(Request::Payout(Vec::new())),
+            Intent::OtherPolicy if !matches!(state.phase, Phase::Result(_)) => {
+                if state.has_policy_claim() {
+                    self.send_note(NoteKind::Request, text);
+                }
+                (self.state.cover, self.state.is_policy_confirmed) = (None, false);
+                if !has_loss {
+                    self.state.add_request(Request::Loss(String::new()));
+                }
+            }
+            Intent::OtherService => self.output.remark = Some(Text::OtherService),
+            Intent::Identity => self.output.remark = Some(Text::Identity),
+            Intent::Question if state.has_policy() => {
+                self.output.remark = Some(Text::QuestionNoted)
+            }
+            Intent::Note => self.output.is_note_requested = true,
+            Intent::Emergency => state.interruption = Some(Interruption::Emergency),
+            Intent::Wait => _ = state.interruption.get_or_insert(Interruption::Pause),
+            Intent::Repeat => self.repeat_notices(),
+            Intent::Recording => self.count_recording(),
+            _ => {}
+        }
+    }
+
+    /// Queues a request about a claim, which may have yet to be described.
+    fn defer_request(&mut self, request: Request) {
+        let state = &*self.state;
+        if state.claims.is_empty() && matches!(state.phase, Phase::PolicyNumber | Phase::Loss) {
+            self.output.remark = Some(Text::RequestDeferred);
+        }
+        // She has not described the further loss that the agent asked for, so she means a known claim.
+        if self.state.phase == Phase::Loss && self.state.has_policy_claim() {
+            self.state.remove_loss_question();
+        }
+        self.state.ensure_request(request);
+    }
+
+    pub(super) fn add_ending(&mut self, ending: Request) {
+        self.state.remove_loss_question();
+        self.state.add_request(ending);
+    }
+
+    /// Stops asking for a payout, and asks whether to cancel any that may be approved.
+    fn apply_refusal(&mut self, text: &str) {
+        self.decline_offer();
+        let state = &mut *self.state;
+        state.remove_requests(|request| matches!(request, Request::Payout(_)));
+        if state.claims.is_empty() {
+            state.add_request(Request::Verification);
+        }
+        state.add_request(Request::Note(NoteKind::Request, text.into()));
+        self.state.ensure_request(Request::Cancellation(Vec::new()));
+    }
+
+    /// Sends a note and transfers the call, after asking whether to cancel any payout that may be approved.
+    pub(super) fn hand_over(&mut self, kind: NoteKind, text: String) {
+        self.decline_offer();
+        let requests = std::mem::take(&mut self.state.requests);
+        for request in requests {
+            match request {
+                Request::Policy(_) | Request::Note(..) | Request::Cancellation(_) => {
+                    self.state.requests.push(request)
+                }
+                _ => self.report_dropped_request(&request),
+            }
+        }
+        self.state.is_payout_blocked |=
+            matches!(kind, NoteKind::BankDetails | NoteKind::ThirdParty);
+        // Only a confirmation changes the contact number.
+        let kind = if kind == NoteKind::ContactNumber {
+            NoteKind::Request
+        } else {
+            kind
+        };
+        self.state.add_request(Request::Note(kind, text));
+        self.state.ensure_request(Request::Cancellation(Vec::new()));
+        self.state.add_request(Request::Transfer);
+    }
+
+    /// Tells the platform that the caller no longer wants an offer that she interrupted, which it would park.
+    pub(super) fn decline_offer(&mut self) {
+        if let Some(known) =
+            (self.state.claims.iter_mut()).find(|known| known.payout == Payout::Withdrawn)
+        {
+            known.payout = Payout::Idle;
+            self.output.declined_claim_id = Some(known.claim.claim_id.clone());
+        }
+    }
+}
