@@ -78,3 +78,66 @@ detection took 0.55 s and the new leg had audio at 0.73 s.
 | Saturated survivors | A moved call's frames took the slow path for up to 65 s, which was 26% of the controllers' user time |
 | `actions_uncommitted` | Kiln's fault: an announcement counted as heard when it was sent, so a late one shortened the time to object |
 | `stale_audio`, `talk_overs`, `frames_lost` | See [noisy machines](noisy-machines.md#the-verdict) |
+
+## With two fence ages, at `7d6d49c6`
+
+**Question.** Injected pauses cannot show how real hosts steal CPU. Do the long fence and the standby threads bring the stutter
+near the floor, and what limits a zone's silent loss once the fence no longer does?
+
+**Answer.** No. The controllers are saturated without any fault, most likely by the mesh between them and the gateways.
+
+The layout is the baseline's, with 18 log replicas: 237 machines, of 4 cores for workers and generators and 3 for the rest. The hosts were
+**noisier than the baseline's**: they stole 11-18% of the median machine's CPU, and 30-56% at the 90th percentile. So the two columns
+do not isolate the code's change. The commit has the new playout, dialogue and turn policy, but neither the fast path after a move nor the log's later savings.
+
+**Neither run is valid.** In `peak`, 17 of 80 generators were late or dropped packets, one more than the rule allows; the figures include them.
+In the zone's run the history check had not finished when its time ran out, and the results of only 18 generators were saved, so it has no verdict on violations.
+
+| | Goal | `peak` | Baseline | `silent-zone-loss`, 18 generators | Baseline |
+|---|---|---|---|---|---|
+| Mean calls | 39,200 | **36,228** | | About 35,000 | |
+| Attempts refused, with redials | 0.1% | **61%** | | **73%** | |
+| p50, p90, p99 in ms | p90 660; 1,000 in the fault | 603, **830**, 2,671 | 572, 706, 4,739 | In the fault: 1,269, **5,263**, infinite | 673, 3,416, infinite |
+| Cut-offs | 0.4% | **0.44%** | | | |
+| Stutter | 5%, and 1.5 times the floor | **16.8%** | 19.8% | | |
+| Its floor: bare senders as received; as written | | 5.95%; 0.30% | | | |
+| Dropped calls | 0 | **4** | 0 | **287 of 8,194** | 3,282 |
+| Takeovers; changes of gateway | | 13,351; 352 | 23,686; 1,010 | 138,870 and 93,755 failed ones; 19,508 | 67,637; 32,893 |
+| Dead air after the fault: p50, p90, p99 in s | 1, -, 3 | | | **2.6**, 5.3, **8.7** | 2.0, 4.8, 9.1 |
+| A new leg: p50, p90, p99 in s | p99 1 | | | 1.5, 2.6, **30** | 0.9, 9.4, last 33 |
+| Cores of gateways, controllers, log, workers | | 23.8, 12.6, 8.3, 9.3 | 27.7, 11.4, 8.6, 14.2 | | |
+| `frames_lost`, `stale_audio`, `talk_overs`, `actions_uncommitted` | 0 | **121, 1, 51, 1** | 105, 53, 29, 0 | Not checked | 14, 604, 176, 6 |
+
+### One turn
+
+| Median ms after the last word | Final transcript | First words | First audio | Wait ends | Sent | Heard | Limit | Turns that the wait decides |
+|---|---|---|---|---|---|---|---|---|
+| Typical | 309 | 359 | 523 | 430 | 552 | 600 | 480 | 18% |
+| p90 | 345 | 497 | 698 | 471 | 747 | 816 | 624 | 11% |
+| Slowest 1% | 326 | 2,324 | 2,820 | 2,921 | 3,218 | 3,379 | 1,904 | 85% |
+
+On one machine the policy's wait decides two thirds of the turns at p90. Here it decides a ninth: those turns wait for hops. Frames were
+acknowledged after 200 ms at p90, 400 ms at p99 and 850 ms at p99.9, which is past the gateway's lease.
+
+### The machines
+
+| Median, % of one core | Computing | Kernel | Waiting for a core | Stolen from the host | Disk | Whole host busy, with its tunnel |
+|---|---|---|---|---|---|---|
+| Gateway | 13 | 14 | 14 | 12% | | 39% |
+| Controller | 40 | 17 | 21 | 11% | | 66% |
+| Log replica | 30 | 16 | 42 | 14% | 68 MB/s | 43% |
+| 169 workers | 31 | 21 | 144 | 18% | | 28% |
+
+The gateways' own pauses are no longer the cause. Standby threads ran 4,407 passes and left 402 pauses uncovered, while the fence held audio 165,058 times.
+
+### What stands in the way
+
+| Finding | Evidence | Next |
+|---|---|---|
+| A controller's cost is per message, and the mesh makes messages small | With 1,650 calls its loop was 88% busy at the median, 5 s before the fault. A frame costs it 6.9 µs, about twice its cost on loopback. Each of 88 gateways may send it 250 batches a second and get 125, and 75 when idle: up to 33,000 messages for 82,000 frames (counted). Its tunnel took another 1.4 cores | Give each gateway a few controllers, so that batches are large and idle links are quiet |
+| Admission follows that saturation | The cluster's limit was 34,600, and the controllers' own ranged from 17 to 2,462. Gateways' ranged from 64 to 10,000 | Budgets that noise does not move |
+| Moves feed on themselves | 8,165 rebalancing moves before the fault. 11 s into it, survivors had 45 to 4,756 calls, loops were 98% busy and 26,171 calls had left a live controller. 30 s after it, 127,240 had, and 93,755 takeovers had failed | Move a call only to a controller that has the budget, and only once |
+| `tts` is short by a third | Its utilization rose from 0.80 to 1.44 | Keep synthesized audio across a move |
+| A returning zone overloads the log | Replicas held 2-6 GB of journal. For over 200 s after the run, most reads of two groups by 80 checkers failed with "no reachable quorum" | Not traced |
+
+Half of the surviving gateways had their final load 3 s after the fault, 90% after 22.5 s and all after 24 s. Their acknowledgements did not return to normal while it lasted.
