@@ -95,6 +95,15 @@ impl Application<'_> {
     /// Call it from `main` before any other thread starts, because it configures the allocator.
     pub fn run(self) -> ExitCode {
         let command = CommandLine::parse().command;
+        let drop_result = match command {
+            Command::Controller(_)
+            | Command::Log(_)
+            | Command::Worker(_)
+            | Command::ServeAgent(_)
+            | Command::ClaimsServer(_)
+            | Command::Console(_) => process::drop_gateway_capabilities(),
+            _ => Ok(()),
+        };
         heap::configure_heap();
         let log_filter = match command {
             // The warnings of simulated nodes would hide the failed seeds.
@@ -102,7 +111,8 @@ impl Application<'_> {
             Command::Simulate(_) => "off",
             _ => "warn,kiln=info",
         };
-        process::set_up_process(log_filter)
+        drop_result
+            .and_then(|()| process::set_up_process(log_filter))
             .and_then(|()| run_command(command, self))
             .unwrap_or_else(|error| {
                 eprintln!("error: {error:#}");

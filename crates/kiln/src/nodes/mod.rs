@@ -46,9 +46,6 @@ pub(crate) struct NodeContext {
 impl NodeArguments {
     /// Finds the node that `kiln <command>` is to run.
     pub(crate) fn load_context(&self, command: &str, stage: Option<Stage>) -> Result<NodeContext> {
-        if command != "gateway" {
-            crate::process::drop_gateway_capabilities()?;
-        }
         let mut config = ClusterConfig::load(self.config.find_path()?, &self.overrides)?;
         if let Some(path) = &self.removed_from {
             let previous = ClusterConfig::load(path, &self.overrides)?;
