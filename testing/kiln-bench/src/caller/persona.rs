@@ -130,7 +130,11 @@ impl Persona {
                 PayoutState::NotRequired
             },
             payout_fraction: rng.random(),
-            facts: CallerFacts::new(&format!("{:010}", settings.policy_number)),
+            // With the security code, she would rightly hear the claims of a shared policy's other callers.
+            facts: CallerFacts {
+                security_code: None,
+                ..CallerFacts::new(&format!("{:010}", settings.policy_number))
+            },
             contact_numbers: Vec::new(),
             has_objected: false,
             call: CallProgress::default(),

@@ -1,0 +1,53 @@
+# Closed confirmations instead of word lists
+
+## Problem
+
+The claims agent decided from a caller's free speech whether a claim, an offer or a cancellation was safe. Each new set of turns found wording
+that paid wrongly ("It was next door's kitchen"), and each fix made more harmless remarks cost a question. The dialogue had grown to 6,813 lines and
+53 fields of state, and a step took 630 to 700 µs in a loaded worker.
+
+## Decision
+
+An interpreter only proposes requests. Each consequence has one statement, rendered from the state that a yes would act on. The answer counts only if the
+caller heard that exact text before she spoke, and if the whole turn matches a closed grammar. That one comparison replaces the special cases for
+interrupted read-backs, late results, reprompts and upgrades: in each of them the text was not heard, so the question is asked again.
+
+| Option | Result |
+|---|---|
+| More word lists | Did not converge |
+| Let the interpreter judge the yes | A random interpreter would then pay. Not built |
+| Accept any turn that starts with yes | "Yes, but it's my neighbour's" opens a claim. Not built |
+| The platform's approval grammar for confirmations | "Go ahead" and "pay it" mean the opposite after a question about a cancellation. Each question has its own rule instead |
+| End each question with "Correct?" | Saves 1.4 s a call, but its echo is a yes |
+| Read the policy number back after its lookup | 3.5 s more. The claim's statement has it instead |
+| Ask for the security code only if the policy has another claim | That discloses the claim |
+
+## Results
+
+| | Before | After |
+|---|---|---|
+| Wrong consequences in 1,766 risky turns, model-labelled for the old agent | Some were known issues | 0. The first run had one, below |
+| Harmless turns with an extra question or a miss, of 1,584 | Not comparable | 12.5% at first, by a count that missed some repetitions. 11.9% after both were tuned and the approval grammar shrank |
+| The same, of 94 new turns by the agent's author | | 27.7% on their first run, and 5.3% after fixes |
+| 10,000 conversations with random intents | | No wrong consequence |
+| Step, warm and after a cache eviction | 650 µs in a worker | 29 and 57 µs in `measure_step` |
+| Lines | 6,813 | 3,990, and 740 for the simulated callers |
+| "Paid" in the demo | 42 s | 54.2 to 54.5 s in four of five runs, and 61.5 s in the other |
+
+The goal of 3,400 lines is missed. About 760 lines parse, repair and mask dictated numbers, and 110 migrate the old state.
+
+## What failed
+
+- **"Yeah, that's the van" was a yes.** The closed grammar allowed any item after an agreement. A phrase now belongs there only if it cannot qualify the answer.
+  For the same reason "just a second" and "another time" do not confirm a separate claim, and "cancel that" does not confirm a cancellation.
+- **A true yes could still pay twice.** From another phone, a caller does "want to claim for" a loss that she has already reported. The statement now says "a new claim".
+- **Weak lines.** The platform reports no position for a turn if the line had a gap during the reply, and half of all 10 s statements have one on `weak-lines`.
+  With 200 calls and one seed, approvals fell from 62 to 6, while the paid share hid it. Accepting a yes once the whole question has played gave 30.
+  The simulated caller also asked again for any lost word; needing only the digits and nearly all other words gave 44. The rest is the time that two questions take in a 120 s run.
+- **Proposing only recognized losses** after "What happened?" ignored 28 of the model-labelled losses. Now any turn is proposed unless it is about the caller or the call.
+
+## What it costs
+
+A yes with an elaboration ("yes, it was taken on the bus") repeats the question: 59 of the 188 extra questions are these answers about a separate claim.
+The default interpreter does not know exclusions ("the payout, but not the laptop"), so it proposes the wrong claim first: 39 more.
+It also misses 12 of the old agent's requests in unusual words, such as "I've had a rethink". They reach a note, and change nothing.
