@@ -19,7 +19,7 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use events::EVENT_KEYS;
-pub(crate) use ports::{FIRST_PORT_TOKEN, PORT_OBSERVATION_PERIOD, PortPool, drain_outbox};
+pub(crate) use ports::{FIRST_PORT_TOKEN, PORT_OBSERVATION_PERIOD, PortPool};
 pub use sender::Datagram;
 pub(crate) use session::RtpSession;
 pub(crate) use srtp::{CryptoSuite, SrtpKey};

@@ -107,7 +107,6 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>>> SharedLoop<F> {
                 self.run_iteration(&mut state, &mut counted_cpu_time);
             }
             drop(state);
-            crate::rtp::drain_outbox();
             sleep(self.read_due_time() - read_clock());
         }
     }
@@ -131,8 +130,6 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>>> SharedLoop<F> {
                     state.usage.standby_iteration_count += 1;
                     self.run_iteration(&mut state, &mut counted_cpu_time);
                     own_due_at = Some(self.read_due_time());
-                    drop(state);
-                    crate::rtp::drain_outbox();
                 }
             } else {
                 thread::sleep(takeover_delay);

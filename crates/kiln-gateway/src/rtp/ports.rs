@@ -54,16 +54,6 @@ pub(crate) struct Port {
 impl RtpPort for Port {
     /// A failed send is a lost packet, which the peer sees in the sequence numbers.
     fn send_datagram(&self, datagram: Datagram) {
-        if let Some(socket) = &self.raw_socket
-            && !datagram.is_rtcp_port
-        {
-            return OUTBOX.lock().push_back((
-                socket.clone(),
-                self.number,
-                datagram.destination,
-                datagram.bytes.into(),
-            ));
-        }
         let number = self.number + u16::from(datagram.is_rtcp_port);
         if let Some(socket) = &self.raw_socket
             && (socket.send_packet(number, datagram.destination, datagram.bytes)).is_some()
@@ -86,22 +76,6 @@ impl RtpPort for Port {
     }
 }
 
-static OUTBOX: parking_lot::Mutex<
-    std::collections::VecDeque<(
-        Arc<RawSocket>,
-        u16,
-        SocketAddr,
-        smallvec::SmallVec<[u8; 256]>,
-    )>,
-> = parking_lot::Mutex::new(std::collections::VecDeque::new());
-pub(crate) fn drain_outbox() {
-    loop {
-        let Some((s, n, d, b)) = OUTBOX.lock().pop_front() else {
-            return;
-        };
-        s.send_packet(n, d, &b);
-    }
-}
 struct PortEntry {
     port: Arc<Port>,
     call_index: Option<usize>,
