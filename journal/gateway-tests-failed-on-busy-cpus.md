@@ -21,10 +21,10 @@ CPUs that are not heavily oversubscribed.
 
 ## Second round: the suite overloaded its own CPUs
 
-Four copies of the suite ran at once on three CPUs, each with 96 threads. **8 of 20 runs failed before, and 0 of 12 after.**
+Four copies of the suite ran at once on three CPUs, each with 96 threads. **8 of 20 runs failed before, and 0 of 24 after.**
 
-The guess was that admission's floor of 16 calls refused `invites_without_an_ack_...`. No run showed that, and ten other
-tests failed too. A trace of the event loops showed the common cause: a copy takes 2.4 cores in its first seconds, so threads
+The guess was that admission's floor of 16 calls refused `invites_without_an_ack_...`. No run showed that: it failed once, and other
+tests failed more often. A trace of the event loops showed the common cause: a copy takes 2.4 cores in its first seconds, so threads
 waited 1.5 to 3 s for a core. The gateway then rightly timed out, on a lookup of `localhost` or an adoption.
 
 | Change | Runs that failed |
@@ -33,7 +33,7 @@ waited 1.5 to 3 s for a core. The gateway then rightly timed out, on a lookup of
 | With standby threads, which add wake-ups | 4 of 4 |
 | The mock controller ends a finished test's calls, which ran for a drain's 20 s. And the three fixes below | 4 of 8 |
 | And the descriptor table is grown at the start: a wrong guess, reverted | 3 of 4 |
-| Instead, at most six clusters run on each core | 0 of 12 |
+| Instead, at most six clusters run on each core | 0 of 24 |
 
 | Test | Race | Fix |
 |---|---|---|
