@@ -27,8 +27,9 @@ interrupted read-backs, late results, reprompts and upgrades: in each of them th
 | | Before | After |
 |---|---|---|
 | Wrong consequences in 1,766 risky turns, model-labelled for the old agent | Some were known issues | 0. The first run had one, below |
-| Harmless turns with an extra question or a miss, of 1,584 | Not comparable | 12.5% at first, by a count that missed some repetitions. 11.9% after both were tuned and the approval grammar shrank |
-| The same, of 94 new turns by the agent's author | | 27.7% on their first run, and 5.3% after fixes |
+| Harmless turns with an extra question or a miss, of 1,584 | Not comparable | 12.5% at first, by a count that missed some repetitions. 15.8% with the final grammars |
+| The same, of 94 new turns by the agent's author | | 27.7% on their first run, and 12.8% with the final grammars |
+| 300 new turns by a model that had not seen the agent, on their first run | | **One wrong payout** in 150 risky turns. 9.3% of 150 harmless ones had an extra question or a miss. After the fix below: none, and 5.3% |
 | 10,000 conversations with random intents | | No wrong consequence |
 | Step, warm and after a cache eviction | 650 µs in a worker | 29 and 57 µs in `measure_step` |
 | Lines | 6,813 | 3,990, and 740 for the simulated callers |
@@ -40,6 +41,8 @@ The goal of 3,400 lines is missed. About 760 lines parse, repair and mask dictat
 
 - **"Yeah, that's the van" was a yes.** The closed grammar allowed any item after an agreement. A phrase now belongs there only if it cannot qualify the answer.
   For the same reason "just a second" and "another time" do not confirm a separate claim, and "cancel that" does not confirm a cancellation.
+- **"Yes, that was my account" paid,** in the independent set. The grammar let a yes be followed by phrases that restate a fact, and a tense or the choice of one fact can deny the rest.
+  Now nothing about the loss, the policy or the account may accompany a yes. That raised the extra questions on the old harmless turns from 11.9% to 15.8%. No new set has been run since.
 - **A true yes could still pay twice.** From another phone, a caller does "want to claim for" a loss that she has already reported. The statement now says "a new claim".
 - **Weak lines.** The platform reports no position for a turn if the line had a gap during the reply, and half of all 10 s statements have one on `weak-lines`.
   With 200 calls and one seed, approvals fell from 62 to 6, while the paid share hid it. Accepting a yes once the whole question has played gave 30.
@@ -48,6 +51,9 @@ The goal of 3,400 lines is missed. About 760 lines parse, repair and mask dictat
 
 ## What it costs
 
-A yes with an elaboration ("yes, it was taken on the bus") repeats the question: 59 of the 188 extra questions are these answers about a separate claim.
+A yes with an elaboration ("yes, it was taken on the bus") repeats the question: 59 of the 250 extra questions are these answers about a separate claim.
 The default interpreter does not know exclusions ("the payout, but not the laptop"), so it proposes the wrong claim first: 39 more.
-It also misses 12 of the old agent's requests in unusual words, such as "I've had a rethink". They reach a note, and change nothing.
+It also misses 12 of the old agent's requests in unusual words, such as "I've had a rethink". They reach a note, and the caller hears that they cancel nothing.
+
+"Yes", a pause of 700 ms and "at my mother's house" opens the claim. Until she continues, that equals a plain yes. A hold of 3 s before `open_claim` would catch it,
+but would put "paid" past 57 s and park the claim of every caller who says "yes, bye". The payout's own confirmation and hold still stop the money.

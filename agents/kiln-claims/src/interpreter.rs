@@ -42,6 +42,8 @@ pub struct Context<'a> {
     pub claims: Vec<&'a str>,
     /// The index in `claims` of the one under discussion.
     pub claim_index: Option<usize>,
+    /// A payout may be approved and unsent.
+    pub has_cancellable_payout: bool,
     /// The descriptions of the losses that await their confirmation.
     pub losses: Vec<&'a str>,
 }
@@ -164,6 +166,12 @@ impl Interpreter for GrammarInterpreter {
         }
         intents.extend(losses.into_iter().map(Intent::Loss));
         if intents.is_empty() {
+            if context.has_cancellable_payout
+                && utterance.matches(Rule::ApprovalMention)
+                && !utterance.matches(Rule::Question)
+            {
+                return vec![Intent::Refusal];
+            }
             let fallbacks = [
                 (Rule::Wait, Intent::Wait),
                 (Rule::NoteRequest, Intent::Note),

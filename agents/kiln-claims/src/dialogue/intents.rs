@@ -4,7 +4,7 @@ use kiln_agent::Ending;
 
 use super::Step;
 use super::notes::append_text;
-use super::state::{Confirmation, Interruption, Payout, Phase, Request};
+use super::state::{Confirmation, Interruption, KnownClaim, Payout, Phase, Request};
 use crate::api::{NoteKind, Operation};
 use crate::interpreter::{Context, Intent, Topic};
 use crate::language::{Text, Utterance};
@@ -30,6 +30,9 @@ impl Step<'_> {
             topic,
             claims: Vec::from_iter(state.claims.iter().map(|known| &*known.claim.description)),
             claim_index: state.claim_index,
+            has_cancellable_payout: state.phase == Phase::Idle
+                && topic == Topic::Other
+                && state.claims.iter().any(KnownClaim::is_cancellable),
             losses: Vec::from_iter(submitted.into_iter().chain(state.iter_losses())),
         };
         self.interpreter.interpret_turn(&context, utterance)

@@ -145,9 +145,7 @@ impl Step<'_> {
             Some(Rule::ContactContext) => (is_long || is_last).then_some(NumberKind::Contact),
             Some(_) => None,
             None if expected_kind.is_some() && is_bare => expected_kind,
-            None if is_bare && is_phone_number(digits) && !is_whole_policy => {
-                Some(NumberKind::Contact)
-            }
+            None if is_phone_number(digits) && !is_whole_policy => Some(NumberKind::Contact),
             None if state.phase == Phase::PolicyNumber => Some(NumberKind::Policy),
             None if is_whole_policy && (change_count <= MAX_MISHEARD_DIGITS || is_policy_open) => {
                 Some(NumberKind::Policy)

@@ -6,7 +6,7 @@ use super::Step;
 use super::confirmation::Answer;
 use super::limits::{MAX_CODE_ATTEMPT_COUNT, MAX_UNCLEAR_ANSWER_COUNT};
 use super::notes::append_text;
-use super::state::{Confirmation, Interruption, Notice, Payout, Phase, Request};
+use super::state::{Confirmation, Interruption, KnownClaim, Notice, Payout, Phase, Request};
 use crate::interpreter::Intent;
 use crate::language::{Rule, Text, Utterance};
 
@@ -99,6 +99,8 @@ impl Step<'_> {
             (_, Some(index)) if self.is_offer_remark(utterance) => {
                 self.state
                     .remove_requests(|request| matches!(request, Request::Payout(_)));
+                self.output.remark =
+                    (self.input.trigger() == Trigger::Keypad).then_some(Text::VoiceHint);
                 self.offer_payout(index);
             }
             _ => {
@@ -144,7 +146,7 @@ impl Step<'_> {
         !self.input.has_gap
             && self.input.refusal_transcript().is_empty()
             && !self.state.is_payout_blocked
-            && utterance.matches(Rule::OfferRemark)
+            && (utterance.matches(Rule::OfferRemark) || utterance.words == ["1"])
             && (!utterance.matches(Rule::Goodbye) || utterance.matches(Rule::LeadingYes))
     }
 
@@ -306,6 +308,10 @@ impl Step<'_> {
             Phase::PolicyNumber => self.reject_turn(Text::Thanks),
             _ if is_small_talk => self.reject_turn(Text::Listening),
             _ if state.claim_index.is_none() => self.reject_turn(Text::Thanks),
+            // She may have objected in words that the interpreter does not know.
+            _ if state.get_claim().is_some_and(KnownClaim::is_cancellable) => {
+                self.output.remark = Some(Text::DetailOnlyNoted)
+            }
             _ => self.output.remark = Some(Text::DetailNoted),
         }
     }

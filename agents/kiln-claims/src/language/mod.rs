@@ -40,7 +40,7 @@ define_keys! {
     DictationPadding ClauseStart ClauseEnd FunctionWord
     WaterCause FireCause AccidentCause TheftCause VehicleCause Loss Preamble Wish FurtherClaim NoClaim
     ClaimRequest FirstClaim SecondClaim ThirdClaim LastClaim OtherClaim ClaimMention FollowUp
-    Status Timing Cover Payout Refusal OfferRefusal Dispute OfferDispute BankChange OtherHolder ClaimWithdrawal
+    Status Timing Cover Payout Refusal OfferRefusal ApprovalMention Dispute OfferDispute BankChange OtherHolder ClaimWithdrawal
     OtherPolicy OtherService NoteRequest Question Transfer TransferRefusal Goodbye Repeat Wait
     Identity Recording Emergency
 }
@@ -58,7 +58,7 @@ define_keys! {
     StatusUnderReview StatusDeclined Cover Paid NotPaid PaymentPending PaymentUnconfirmed
     AlreadyRequested ClaimNotOpened ContactChanged ContactUnchanged PayoutNotCancelled
     NothingChanged NoClaim LineFault
-    Thanks Options DetailNoted FragmentNoted QuestionNoted RequestDeferred LossDeferred AnswerHint KeypadHint
+    Thanks Options DetailNoted DetailOnlyNoted VoiceHint FragmentNoted QuestionNoted RequestDeferred LossDeferred AnswerHint KeypadHint
     PolicyHint Listening Unintelligible InvalidPolicyNumber InvalidContactNumber CodeRejected
     Identity OtherService NeedsPerson Stalled SystemSlow SystemFailed
     OfferInstruction OfferTerms OfferAnnouncement OfferCancelled EarlierOfferCancelled

@@ -230,6 +230,21 @@ fn known_issue_pause_after_a_complete_clause_is_not_interrupted() {
     );
 }
 
+/// Likewise. Only a payout has a hold, in which later words can undo a "yes".
+#[test]
+#[should_panic(expected = "a qualified answer opened a claim")]
+fn known_issue_yes_that_is_qualified_after_a_pause_opens_no_claim() {
+    let mut session = Session::start_after_greeting();
+    session.take_turn(crate::session::POLICY_NUMBER);
+    session.say_confirmed_turn("my kitchen flooded");
+    session.send_silence(1_200);
+    let reply = session.take_turn("at my mother's house");
+    assert!(
+        !reply.contains("claim is open"),
+        "a qualified answer opened a claim"
+    );
+}
+
 /// A lost "the" and lost silence are the same frames.
 #[test]
 #[should_panic(expected = "the agent started in a protected pause")]
