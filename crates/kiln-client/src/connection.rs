@@ -32,6 +32,8 @@ pub(crate) struct Connection<Id> {
     pub last_received_at: Timestamp,
     /// See `Downlink::stamp_us`.
     pub stamp: Option<Timestamp>,
+    /// By its latest batch, the controller serves its calls and their audio passes the long fence.
+    pub is_lateness_tolerable: bool,
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
     pub is_draining: bool,
@@ -68,6 +70,7 @@ impl<Id> Connection<Id> {
             detached_calls: BTreeMap::new(),
             last_received_at: now,
             stamp: None,
+            is_lateness_tolerable: false,
             free_call_count: u32::MAX,
             is_draining: false,
             is_overloaded: false,

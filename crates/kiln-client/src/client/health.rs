@@ -13,6 +13,8 @@ use crate::connection::Connection;
 
 /// The interval between a client's reports, and between the results that it records for a controller.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Up to this round trip, the lead of the long fence keeps the audio continuous.
+const MAX_TOLERABLE_DELAY: Duration = Duration::from_millis(250);
 
 impl<Id: Copy + Eq> Client<Id> {
     /// The monitor of the links to the controllers.
@@ -130,12 +132,14 @@ impl<Id: Copy + Eq> Client<Id> {
         let outbound_silence = Duration::from_micros(downlink.uplink_age_us());
         let sent_at = downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
         let delay = now - (sent_at + outbound_silence);
+        // A controller is also at fault if it alone lacks a stage or the quorum of a log group.
+        let lacks_dependency = self.quorum_group_mask & !group_mask != 0
+            || self.stage_mask & !connection.stage_mask != 0;
+        connection.is_lateness_tolerable =
+            downlink.stamp_us.is_some() && delay <= MAX_TOLERABLE_DELAY && !lacks_dependency;
         let heartbeat = Heartbeat {
             outbound_silence,
-            // A controller is also at fault if it alone lacks a stage or the quorum of a log group.
-            is_late: delay > MAX_LINK_DELAY
-                || self.quorum_group_mask & !group_mask != 0
-                || self.stage_mask & !connection.stage_mask != 0,
+            is_late: delay > MAX_LINK_DELAY || lacks_dependency,
         };
         (self.monitor).record_heartbeat(now, connection_index, heartbeat);
     }

@@ -86,12 +86,15 @@ impl<Id: Copy + Eq> Client<Id> {
             }
             self.calls[index].pending_move = Move::None;
             let source_load = self.connections[route.connection_index].load;
+            // A takeover adds load, so among saturated controllers such moves would cause more of them.
+            let needs_room = reason == Some(AvoidanceReason::Slow)
+                && self.connections[route.connection_index].is_lateness_tolerable;
             // No audio passes a broken link, so even an overloaded controller is better.
-            let is_link_broken = reason == Some(AvoidanceReason::Slow)
+            let is_link_broken = (reason == Some(AvoidanceReason::Slow) && !needs_room)
                 || (reason == Some(AvoidanceReason::Failing)
                     && self.monitor.is_lossy(route.connection_index));
-            let is_overdue =
-                (self.monitor).has_failed_for(route.connection_index, EVACUATION_TIMEOUT);
+            let is_overdue = !needs_room
+                && (self.monitor).has_failed_for(route.connection_index, EVACUATION_TIMEOUT);
             let purpose = match self.monitor.get_state(route.connection_index) {
                 LinkState::Slow if is_link_broken || is_overdue => Purpose::Failover,
                 LinkState::Slow => Purpose::Evacuation,

@@ -39,6 +39,25 @@ fn calls_leave_a_slow_link_for_a_healthy_one_although_it_is_full_and_overloaded(
 }
 
 #[test]
+fn calls_whose_audio_passes_the_long_fence_leave_a_slow_link_only_for_spare_capacity() {
+    for (round_trip_ms, is_overloaded, expected) in
+        [(150, true, 0), (150, false, 20), (300, true, 20)]
+    {
+        let harness = &mut start_calls();
+        for controller in &mut harness.controllers {
+            controller.sends_stamps = true;
+        }
+        harness.controllers[2].is_overloaded = is_overloaded;
+        run_with_round_trips(harness, [round_trip_ms, round_trip_ms, 0], 5000);
+        assert_eq!(
+            harness.controllers[2].streams.len(),
+            expected,
+            "round_trip_ms={round_trip_ms}"
+        );
+    }
+}
+
+#[test]
 fn calls_stay_while_the_other_links_are_slow_in_turn() {
     let harness = &mut start_calls();
     for _ in 0..5 {
