@@ -3,6 +3,7 @@
 mod certificates;
 mod directory;
 mod erasure;
+mod executor;
 mod local;
 mod operation;
 mod released_data;
