@@ -52,7 +52,7 @@ struct Attempt {
 #[derive(Debug)]
 enum Finding {
     Clear,
-    /// A call on the policy has yet to select a claim.
+    /// A call on the policy is in progress, and may yet turn out to be someone else's.
     Unselected,
     /// A call that concerns the action is in progress, or some calls cannot be read.
     Uncertain,
@@ -322,32 +322,37 @@ impl Executor {
             ));
         }
         let related_ids = admin.find_related_calls(action, snapshot)?;
-        // The caller may have used another telephone.
-        let policy_ids =
-            admin.find_policy_calls(action, find_subject_key(action).as_ref(), snapshot)?;
+        // The caller may have used another telephone. Among many callers, one with another claim is someone else.
+        let is_shared = admin.is_policy_shared(action, snapshot)?;
+        let subject_key = find_subject_key(action).filter(|_| is_shared);
+        let policy_ids = admin.find_policy_calls(action, subject_key.as_ref(), snapshot)?;
         let is_in_progress = |call_id: &CallId| snapshot.is_in_progress(*call_id);
-        Ok(if related_ids.iter().any(is_in_progress) {
-            // Its outcome may resolve the action, which then needs no notification.
-            Finding::Uncertain
-        } else if let Some(call_id) = related_ids
-            .union(&policy_ids)
-            .find(|id| !is_in_progress(id))
-        {
-            Finding::Blocked(format!("call {call_id} may concern it"))
-        } else if action.obstacle.is_some()
-            || !action.unordered_call_ids.is_empty()
-            || (entries.iter().skip(action.release.known_length as usize)).any(is_foreign)
-        {
-            Finding::Blocked("another call or an operator has acted on its business key".into())
-        } else if !snapshot.live.unavailable_groups.is_empty()
-            || !admin.list_hiding_problems(action)?.is_empty()
-        {
-            Finding::Uncertain
-        } else if policy_ids.into_iter().any(is_awaited) {
-            Finding::Unselected
-        } else {
-            Finding::Clear
-        })
+        Ok(
+            if related_ids.iter().any(is_in_progress)
+                || (!is_shared && policy_ids.iter().any(is_in_progress))
+            {
+                // Its outcome may resolve the action, which then needs no notification.
+                Finding::Uncertain
+            } else if let Some(call_id) = related_ids
+                .union(&policy_ids)
+                .find(|id| !is_in_progress(id))
+            {
+                Finding::Blocked(format!("call {call_id} may concern it"))
+            } else if action.obstacle.is_some()
+                || !action.unordered_call_ids.is_empty()
+                || (entries.iter().skip(action.release.known_length as usize)).any(is_foreign)
+            {
+                Finding::Blocked("another call or an operator has acted on its business key".into())
+            } else if !snapshot.live.unavailable_groups.is_empty()
+                || !admin.list_hiding_problems(action)?.is_empty()
+            {
+                Finding::Uncertain
+            } else if policy_ids.into_iter().any(is_awaited) {
+                Finding::Unselected
+            } else {
+                Finding::Clear
+            },
+        )
     }
 
     fn has_expired(&self, action: &ActionDetail) -> bool {

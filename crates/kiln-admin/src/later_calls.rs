@@ -15,7 +15,9 @@ use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::record::record::Kind;
 
-use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records, list_actions};
+use crate::detail::{
+    ActionDetail, ActionState, EvidenceVerdict, decode_records, format_enum_name, list_actions,
+};
 use crate::index::{CallerNumber, LabelValue, NationalNumber, Term, build_summary, list_terms};
 use crate::masking::mask_labels;
 use crate::restore_guard::read_lost_calls;
@@ -23,6 +25,10 @@ use crate::search::{build_id_bound, list_all_ids};
 use crate::{ActionQuery, Admin, CallListing, Error};
 
 const POLICY_LABEL: &str = "policy";
+/// Fewer numbers on one policy may all be one household's.
+const MIN_SHARED_CALLER_COUNT: usize = 6;
+/// The newest archived calls of a policy among which they are counted.
+const MAX_COUNTED_CALL_COUNT: u32 = 100;
 /// Bounds the duration of an overlapping call plus the difference between two controllers' clocks.
 pub(crate) const MAX_START_LEAD_MS: u64 = 2 * 3_600_000;
 
@@ -143,7 +149,32 @@ impl Admin {
         Ok(problems)
     }
 
-    /// Returns the later calls on the action's policy that have no label with `excluded_key`.
+    /// Returns whether many callers have recently used the action's policy.
+    pub(crate) fn is_policy_shared(
+        &self,
+        action: &ActionDetail,
+        snapshot: &CallSnapshot,
+    ) -> Result<bool, Error> {
+        let Some(policy) = action.labels.get(POLICY_LABEL) else {
+            return Ok(false);
+        };
+        let term = Term::Label(POLICY_LABEL, LabelValue(policy));
+        let archived = (self.index).find_calls(
+            &[term],
+            list_search_ids(action.call_id),
+            MAX_COUNTED_CALL_COUNT,
+        )?;
+        let numbers = (archived.iter().map(|call| &call.caller))
+            .chain(
+                snapshot
+                    .iter_live_calls(term)
+                    .map(|call| &call.summary.caller_number),
+            )
+            .filter_map(|caller| Some(NationalNumber::parse(caller)?.value));
+        Ok(BTreeSet::from_iter(numbers).len() >= MIN_SHARED_CALLER_COUNT)
+    }
+
+    /// Returns the later calls on the action's policy, except those that have a label with `excluded_key` and were not transferred.
     pub(crate) fn find_policy_calls(
         &self,
         action: &ActionDetail,
@@ -224,7 +255,8 @@ impl Admin {
             && list_actions(call_id, &records).iter().any(is_approved))
     }
 
-    /// Returns the other calls that have all `terms`, no label with `excluded_key`, and may have ended after the action's request.
+    /// Returns the other calls that have all `terms` and may have ended after the action's request.
+    /// `excluded_key` is as for [`Self::find_policy_calls`].
     fn find_later_calls(
         &self,
         action: &ActionDetail,
@@ -237,16 +269,21 @@ impl Admin {
         if self.index.get_generation()? != snapshot.index_generation {
             return Err(std::io::Error::other("the search index is being rebuilt; retry").into());
         }
-        let is_included =
-            |labels: &BTreeMap<_, _>| excluded_key.is_none_or(|key| !labels.contains_key(key));
+        let transferred = Some(format_enum_name(CloseReason::Transferred.as_str_name()));
+        let is_included = |labels: &BTreeMap<_, _>, is_transferred: bool| {
+            is_transferred || excluded_key.is_none_or(|key| !labels.contains_key(key))
+        };
         let live_calls = snapshot.iter_live_calls(terms[0]).filter(|call| {
             let has_term = |term| list_terms(&call.summary, false).any(|other| other == term);
-            is_included(&call.summary.labels) && terms.iter().copied().all(has_term)
+            is_included(
+                &call.summary.labels,
+                call.summary.close_reason() == CloseReason::Transferred,
+            ) && terms.iter().copied().all(has_term)
         });
         let mut call_ids = BTreeSet::from_iter(live_calls.map(|call| call.call_id));
         for call in archived_calls {
             if call.id != action.call_id
-                && is_included(&call.labels)
+                && is_included(&call.labels, call.close_reason == transferred)
                 && self.may_have_ended_later(&call, action)?
             {
                 call_ids.insert(call.id);

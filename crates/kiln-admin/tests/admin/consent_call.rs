@@ -257,7 +257,9 @@ impl ConsentCall {
                 status: status.into(),
                 ..Default::default()
             }),
-            Kind::CallClosed(CallClosed::default()),
+            Kind::CallClosed(CallClosed {
+                reason: self.close_reason.into(),
+            }),
         ]);
         let records =
             (0..)

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use kiln_admin::detail::{ActionDetail, ActionState, ParkReason};
 use kiln_admin::{Decision, Error, Executor, ToolAttempt, ToolRunner};
 use kiln_protocol::dialogue::AgentId;
-use kiln_protocol::record::MissingCause;
+use kiln_protocol::record::{CloseReason, MissingCause};
 use kiln_protocol::sequence::{Append, EntryKind, Operator};
 use kiln_protocol::worker::{ToolResponse, ToolStatus, request};
 
@@ -85,6 +85,12 @@ fn archive_later_call(fixture: &Fixture, caller: u64, labels: &[(&str, &str)]) {
     (call.set_labels(labels)).finish_call(fixture, ActionStatus::Withdrawn);
 }
 
+/// Defers an action on a policy of its own.
+fn defer_unrelated_action(fixture: &Fixture, claim: u64) -> String {
+    let call = build_call(claim, 60).set_policy(&format!("policy-{claim}"));
+    finish_deferred(fixture, &mut call.defer_with(&["yes"]))
+}
+
 fn run_passes(fixture: &Fixture, tools: &Tools) {
     let mut executor = Executor::new(
         fixture.open_admin("executor", Settings::default()),
@@ -125,7 +131,7 @@ fn only_a_later_call_that_may_concern_the_action_stops_it() {
         (1, &[("policy", POLICY), ("claim", "claim-2")], false),
         (2, &[("claim", "claim-1")], false),
         (2, &[("policy", POLICY)], false),
-        (2, &[("policy", POLICY), ("claim", "claim-2")], true),
+        (2, &[("policy", POLICY), ("claim", "claim-2")], false),
         (2, &[("policy", "1111111111")], true),
         (2, &[], true),
     ] {
@@ -142,6 +148,34 @@ fn only_a_later_call_that_may_concern_the_action_stops_it() {
         );
         assert_eq!(read_action(&admin, &id).is_sent, is_paid);
         assert_eq!(count_listed_calls(&fixture), 0);
+    }
+}
+
+#[test]
+fn on_a_shared_policy_a_call_with_another_claim_counts_only_if_it_was_transferred() {
+    let own_claim = [("policy", POLICY), ("claim", "claim-2")];
+    for (other_count, labels, close_reason, is_paid) in [
+        (4, &own_claim[..], CloseReason::CallerHungUp, true),
+        (3, &own_claim, CloseReason::CallerHungUp, false),
+        (4, &own_claim, CloseReason::Transferred, false),
+        (4, &own_claim[..1], CloseReason::CallerHungUp, false),
+    ] {
+        let (fixture, admin) = create_admin(&[]);
+        let id = defer_action(&fixture, 1);
+        for caller in 10..10 + other_count {
+            archive_later_call(&fixture, caller, &[("policy", POLICY), ("claim", "other")]);
+        }
+        let mut call = ConsentCall::new(2, 30, 900)
+            .remove_dialogue()
+            .set_labels(labels);
+        call.close_reason = close_reason;
+        call.finish_call(&fixture, ActionStatus::Withdrawn);
+        run_passes(&fixture, &Tools::new(Some(ToolStatus::Succeeded)));
+        assert_eq!(
+            read_action(&admin, &id).is_sent,
+            is_paid,
+            "{other_count} {labels:?} {close_reason:?}"
+        );
     }
 }
 
@@ -185,7 +219,7 @@ fn decision_of_an_operator_ends_the_executors_work() {
 #[test]
 fn call_that_only_the_second_check_finds_retracts_the_release() {
     let (fixture, admin) = create_admin(&[]);
-    let id = [1, 2].map(|claim| defer_action(&fixture, claim))[1].clone();
+    let id = [1, 2].map(|claim| defer_unrelated_action(&fixture, claim))[1].clone();
     let mut tools = Tools::new(Some(ToolStatus::Succeeded));
     // The first payment follows the snapshot of the second action's first check.
     let once = std::sync::Once::new();
@@ -208,7 +242,7 @@ fn failing_tool_gets_one_request_a_pass_and_a_rejection_is_notified() {
         (Some(ToolStatus::Rejected), (5, 5), 5, 0),
     ] {
         let (fixture, admin) = create_admin(&[]);
-        let ids = [1, 2, 3, 4, 5].map(|claim| defer_action(&fixture, claim));
+        let ids = [1, 2, 3, 4, 5].map(|claim| defer_unrelated_action(&fixture, claim));
         let tools = Tools::new(status);
         run_passes(&fixture, &tools);
         let (payments, notification_count) = tools.summarize_requests();
