@@ -418,7 +418,7 @@ components:
           required: [verdict, defect, is_agent_judged, offers, approval, speech_in_hold, transcript]
           properties:
             verdict: { enum: [unanswered, refused, other, unclear, holding, ended, approved] }
-            defect: { enum: [early_answer, other_audio, echo, untranscribed_speech, missing_audio, unheard_terms, other_voice, missing_amount, null] }
+            defect: { enum: [early_answer, other_audio, echo, untranscribed_speech, missing_audio, unheard_terms, other_voice, missing_amount, uninvited_key, null] }
             is_agent_judged: { type: boolean, description: The agent asked in its own words and set `needs_hold` }
             transcript:
               description: Everything from the first request to the end of the call

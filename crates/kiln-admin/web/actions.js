@@ -31,6 +31,7 @@ const VERDICTS = {
   untranscribed_speech: "Some of the caller's speech has no transcript.",
   missing_audio: "Some of the caller's audio is missing.",
   missing_amount: "The carrier did not report that the terms arrived, and the answer did not repeat the amount.",
+  uninvited_key: "The caller pressed 1, although the request had not invited the key.",
   other_voice: "The answer did not sound like the caller's earlier turns, so someone else may have spoken.",
   unheard_terms: "The carrier lost some of the agent's audio, so the caller may have missed the terms.",
 };

@@ -67,6 +67,8 @@ pub enum Defect {
     OtherVoice,
     /// Nothing shows that the terms arrived, and the answer does not repeat their amount.
     MissingAmount,
+    /// The answer is the key, which the request did not invite.
+    UninvitedKey,
 }
 
 /// Decides whether `evidence` shows consent.
@@ -194,6 +196,8 @@ pub(crate) fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Def
         || (request.terms_end_frame).is_none_or(|frame| first_frame < frame + MIN_REACTION_FRAMES)
     {
         Some(Defect::EarlyAnswer)
+    } else if !(answer.keys.is_empty() || request.invites_key || request.asks_amount) {
+        Some(Defect::UninvitedKey)
     } else if request
         .other_audio_frame
         .is_some_and(|frame| frame <= first_frame)

@@ -400,8 +400,9 @@ impl Evidence {
         let keys = turn.keys.trim_end_matches('#');
         let is_amount_keyed = asks_amount && self.amount.split('.').next() == Some(keys);
         turn.has_amount |= is_amount_keyed;
-        let is_invited_key =
-            is_amount_keyed || (keys == APPROVAL_KEY && (self.invites_key() || asks_amount));
+        let is_invited_key = is_amount_keyed
+            || (keys == APPROVAL_KEY
+                && (self.invites_key() || asks_amount || self.turns.is_empty()));
         turn.class = match spoken_class {
             class if keys.is_empty() || class == PhraseClass::Refusal => class,
             PhraseClass::Approval | PhraseClass::Courtesy if is_invited_key => {

@@ -16,6 +16,8 @@ use crate::timing::{Wakeup, to_duration, to_frame_count};
 
 /// How long after the hold the call may store and use the release of an approved action.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The wait for the sequence to store a "no" to the question whether to send the action later.
+const DEFERRAL_NOTICE_DELAY: Duration = Duration::from_secs(2);
 /// How long after the hold's end a packet may confirm its silence. It covers an RTCP interval.
 const CONFIRMATION_TIMEOUT_FRAMES: u32 = to_frame_count(5_000);
 
@@ -222,8 +224,12 @@ impl PendingConsent {
         wakeup: &mut Wakeup,
         context: &Context,
     ) -> Option<ActionStatus> {
-        let notice_at = *self.storing_since.get_or_insert(context.now)
-            + to_duration(context.settings.action_delay_notice_ms);
+        let mut delay = to_duration(context.settings.action_delay_notice_ms);
+        if self.evidence.is_deferral() {
+            // The sequence has just failed to answer for longer.
+            delay = delay.min(DEFERRAL_NOTICE_DELAY);
+        }
+        let notice_at = *self.storing_since.get_or_insert(context.now) + delay;
         (!self.is_reported_delayed && wakeup.has_passed(notice_at, context.now))
             .then_some(ActionStatus::Delayed)
     }

@@ -199,7 +199,7 @@ impl Consents {
                         || evidence.invites_key()
                         || self.losses.is_line_unreliable(view.frame_count)
                         // Only the holder of the telephone can press a key.
-                        || evidence.get_turns().iter().any(|turn| turn.has_other_voice)
+                        || evidence.get_turns().iter().any(|turn| turn.has_other_voice || !turn.keys.is_empty())
                 }
             },
             omits_terms: omits_terms.then_some(true),

@@ -313,3 +313,13 @@ fn repeated_request_starts_with_the_unheard_sentences_of_the_reply() {
         }
     }
 }
+
+#[test]
+fn uninvited_key_brings_the_question_for_the_key() {
+    let mut session = start_after_request();
+    session.send_frame(ScriptFrame::Silence, 0, b'1');
+    session.wait_for_words("Our offer is 2400 pounds. To approve, press 1.");
+    assert!(!session.is_payout_released());
+    session.send_frame(ScriptFrame::Silence, 0, b'1');
+    assert_eq!(session.settle_call(), [Succeeded]);
+}
