@@ -34,3 +34,14 @@ Clean parts of several holds cannot be added up, because an objection is said on
 **Open.** Lost silence and a lost "no" are the same frames. So no rule can keep the hold and pay on a line that never has 3.2 s without such a loss. Release 0.2.0 left 4-6% unpaid because it paid after a lost "no".
 
 **Tests.** `up_to_eight_approvals_that_the_line_voids_do_not_count_towards_the_transfer`, `loss_after_heard_terms_repeats_only_the_question`, `no_loss_hides_a_withdrawal_after_the_repeated_question`, and `known_issue_approval_is_paid_on_a_line_with_frequent_short_losses`.
+
+**With the confirmations of the claims dialogue.** Paid shares in `measure_policy`, at 1,500 calls, without a violation:
+
+| Workload | Before them, two seeds | With them, three seeds |
+|---|---|---|
+| `weak-lines` | 95.2-95.7% | 86.6-90.1% |
+| `peak` | | 99.1-99.6% |
+| `consent` | | 98.9-99.6% |
+
+The hold's rules for loss did not change. In the 120 s of `weak-lines`, a third as many callers now reach an approval, and later. 43 of the 53 unpaid ones were still on the line when the run ended.
+About half had talked over the repeated question, which now costs a confirmation of 10 s on the same lossy line.
