@@ -135,7 +135,7 @@ impl Default for SchedulerSettings {
             asr_packing: 0.75,
             audio_linger_ms: 100,
             hedge_budget: 1.0,
-            hedge_quantile: 0.65,
+            hedge_quantile: 0.7,
             deadline_hedging: true,
             hedge_max_utilization: 1.0,
             deferral_utilization: 0.85,

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::Scheduler;
 use super::failure_budget::{FailureBudget, FailureCause};
+use super::latency::Quantiles;
 use super::worker::Health;
 
 /// The low bits of a wire request id are the job's index.
@@ -113,6 +114,16 @@ impl Job {
     /// Returns the time after which the first response delays the call.
     fn get_hedge_deadline(&self) -> Option<Timestamp> {
         Some(self.needed_at? + DEADLINE_TOLERANCE)
+    }
+
+    /// Returns whether another hedge should follow the one that is due. Only `reasoning` varies enough
+    /// between workers to repay that, and only if it starts late on an input that is no guess.
+    fn needs_second_hedge(&self, quantiles: Quantiles) -> bool {
+        self.stage == Stage::Reasoning
+            && self.dispatches.len() == 1
+            && self.request.priority() == Priority::Committed
+            && quantiles.compute_hedge_time(self.get_hedge_deadline(), self.started_at)
+                == self.started_at
     }
 
     /// No caller waits for such a request, and its tool may queue it behind the others. So it counts
@@ -385,19 +396,24 @@ impl Scheduler {
         }
     }
 
-    /// Sends the job's only hedge. If the pool is full, it retries while the hedge can meet the deadline.
+    /// Sends a hedge that is due. If the pool is full, it retries while the hedge can meet the deadline.
     fn hedge_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &self.jobs[job_index];
         let (pool_index, mut deadline) = (job.pool_index, job.resend_at);
-        let can_retry = (self.pools[pool_index].latency.quantiles)
-            .zip(job.get_hedge_deadline())
+        let quantiles = self.pools[pool_index].latency.quantiles;
+        let can_retry = (quantiles.zip(job.get_hedge_deadline()))
             .is_some_and(|(quantiles, deadline)| quantiles.can_meet_deadline(deadline, now));
+        let needs_second_hedge =
+            quantiles.is_some_and(|quantiles| job.needs_second_hedge(quantiles));
         if self.pools[pool_index].can_hedge(&self.settings)
             && self.dispatch_job(job_index, true, now)
         {
             let pool = &mut self.pools[pool_index];
             pool.add_hedge_tokens(-1.0);
             pool.metrics.hedge_count += 1;
+            if needs_second_hedge {
+                deadline = now;
+            }
         } else if can_retry {
             deadline = deadline.min(now + HEDGE_RETRY_INTERVAL);
         }

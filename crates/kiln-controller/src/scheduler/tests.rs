@@ -350,20 +350,33 @@ fn hedge_waits_for_the_last_time_that_meets_the_deadline_or_else_for_a_stall() {
 }
 
 #[test]
-fn urgent_reasoning_request_gets_one_hedge_even_if_it_is_speculative() {
-    let mut fixture = Fixture::new(Stage::Reasoning, 6, SchedulerSettings::default());
-    let pool = &mut fixture.scheduler.pools[Stage::Reasoning as usize];
-    (0..32).for_each(|_| pool.latency.record_sample(Duration::from_millis(100), 0.85));
-    pool.add_hedge_tokens(pool::MAX_HEDGE_TOKENS);
-    let request = Request {
-        priority: Priority::Speculative.into(),
-        kind: Some(request::Kind::Reasoning(Default::default())),
-        ..Default::default()
-    };
-    let urgency = Urgency::ResponseDue(fixture.now + Duration::from_millis(120));
-    (fixture.scheduler).start_request(CALL_INDEX, request, urgency, fixture.now);
-    fixture.advance_time(200);
-    assert_eq!(fixture.requests.len(), 2);
+fn only_a_late_reasoning_request_with_a_final_input_gets_two_hedges() {
+    for (priority, due_ms, expected_count) in [
+        (Priority::Committed, 120, 3),
+        (Priority::Speculative, 120, 2),
+        (Priority::Committed, 250, 2),
+    ] {
+        let mut fixture = Fixture::new(Stage::Reasoning, 6, SchedulerSettings::default());
+        let pool = &mut fixture.scheduler.pools[Stage::Reasoning as usize];
+        for index in 0..32 {
+            let latency = Duration::from_millis(if index < 30 { 100 } else { 300 });
+            pool.latency.record_sample(latency, 0.7);
+        }
+        pool.add_hedge_tokens(pool::MAX_HEDGE_TOKENS);
+        let request = Request {
+            priority: priority.into(),
+            kind: Some(request::Kind::Reasoning(Default::default())),
+            ..Default::default()
+        };
+        let urgency = Urgency::ResponseDue(fixture.now + Duration::from_millis(due_ms));
+        (fixture.scheduler).start_request(CALL_INDEX, request, urgency, fixture.now);
+        fixture.advance_time(200);
+        assert_eq!(
+            fixture.requests.len(),
+            expected_count,
+            "{priority:?}, {due_ms} ms"
+        );
+    }
 }
 
 #[test]
