@@ -201,3 +201,61 @@ shorter. Together these raised the paid share from about 95% to 96.5%; one run's
 - **One SIP run started 3,949 ms after "and".** The gateway had filled 160 ms of jitter with silence
   before the final transcript, so the word's time was estimated from a shifted clock. The pause is now
   timed from its first frame's arrival.
+
+# Fourth version: half the slowest 1%
+
+p99 was 4.7 s, and 98% of those turns were the policy's own wait after a doubtful score. The goal was 2.3 s, for free
+speech by itself too, at the same cut-offs and with the waits inside numbers and after function words unchanged.
+
+The constants were searched (CMA-ES) in an offline model: 63,000 pauses and turn ends of `peak` and 43,000 of `slow-callers`,
+integrated over the profile's scores and pause lengths and the measured pipeline, with eot-bench's fitting half as a constraint.
+It was fitted on seeds 1 and 3 and judged on others. The model predicted a run's cut-offs within its sampling error.
+
+| In the model, with the dialogue before confirmations | Free speech over 2.3 s | `peak` cut-offs | `slow-callers` cut-offs |
+|---|---|---|---|
+| The first fit | 0.98% | 0.39% | 0.90% |
+| Without the square term | 1.20% | 0.36% | 0.83% |
+| Without the step after 2,220 ms | 3.98% | 0.35% | 0.80% |
+| Without both | 5.65% | 0.32% | 0.73% |
+| Without pauses between digits as evidence | 0.96% | 0.40% | 1.16% |
+
+So the convex cost buys the tail and costs cut-offs, and dictation, which comes first in a call, buys those of slow callers back.
+
+| Other change | Effect | Kept |
+|---|---|---|
+| A table of odds for the score, not two exponents | Every fit gave scores of 0.02 and 0.15 the same odds | Yes |
+| The step at 1,920 ms, not 2,220 | p99 1,940 ms, but every other goal at or past its limit | No |
+| A shortest wait of 400 ms, not 300 | Half of the replies are not ready sooner. Early starts 0.1 points lower, mean 15 ms higher, and eot-bench's interruptions about 0.4 points lower | Yes |
+| A survival curve that stretches with the caller's pauses | No better than a larger exponent on the odds | Removed |
+| Any short turn with an answer word is complete | "Yes it" and "yes go" cut off 1% of those answers | No: the last word must be one |
+| A complete answer has odds of at least 0.08 | It waits 2.2 s at worst, for 0.01 points of cut-offs | Yes |
+| A gap before ten heard digits does not put their count in doubt | No change on `weak-lines` | No |
+| Dead air costs 20,000 ms, not 9,000, after 920 ms | `weak-lines` p90 1,043 to 992 ms and cut-offs 0.34 to 0.49%, with a change of the callers in the same build | Yes |
+| A key that a yes/no question offered ends the turn | It had waited 4.1 s in 1.1% of `weak-lines` turns. `noisy-lines` p99 3,412 to 2,329 ms, on different seeds | Yes |
+
+The time before a caller begins her turn would also reveal a slow one. It was not tried, because it is no pause in her speech.
+
+## What stands in the way
+
+| Percent of turns, in virtual time | `noisy-lines`, over 700 ms | `weak-lines`, over 4 s |
+|---|---|---|
+| A noise or a loss during the wait | 6.0 | 0.4 |
+| The pipeline | 2.7 | |
+| A doubtful score | 2.2 | 0.2 |
+| The protected wait in a turn with a gap | 0.1 | 1.3 |
+| Cut-offs | 0.4 | 0.4 |
+
+- **`noisy-lines` misses a p90 of 700 ms.** A noise may be "um" until its final transcript. Shorter waits for doubtful scores gain 0.4 points
+  for each 0.1 of cut-offs (estimated), and 2 points are needed. The previous policy, with three times the hedges, had 713 ms.
+- **`weak-lines` misses a p99 of 3.5 s.** Nearly all of its protected waits follow nine digits of a number whose tenth was lost. They sound
+  exactly like a pause before the last digit, so only a weaker promise shortens them.
+- **p99 is on a cliff.** About 0.8% of free-speech turns are cut off or wait over 4 s. A run of 10,000 turns can exceed 1% by chance.
+
+## Real pauses
+
+| eot-bench, before and after | p90 wait ms | Mean wait ms | Interrupted |
+|---|---|---|---|
+| Fitting half | 620, 620 | 617, 659 | 4.93, 4.67% |
+| Held-out half | 620, 620 | 633, 667 | 5.29, 5.12% |
+
+The mean rises by the longer shortest wait. The held-out half interrupted 5.55% with 360 ms, which decided for 400, so it is not independent.
