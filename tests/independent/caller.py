@@ -49,6 +49,8 @@ RESPONSE_FRAME_RANGES = {(0, 8): 2, (8, 35): 15, (35, 150): 1, (200, 400): 1}
 OFFER_RESPONSE_FRAME_RANGES = {(0, 8): 2, (8, 35): 5, (35, 200): 1, (200, 400): 2}
 # Silence after an approval. The hold ends at 150 frames, or up to 40 later with its announcement.
 HOLD_FRAME_RANGES = ((0, 220), (140, 190))
+# Such a call has no barge-in, silence or objection, so that payouts complete under faults.
+PLAIN_CALL_PROBABILITY = 0.25
 OFFER_BEHAVIOURS = {
     "approval": 32,
     "courtesy": 14,
@@ -66,6 +68,7 @@ class Caller:
         self.rng = rng
         self.uses_keypad = uses_keypad
         self.word_frame_range = rng.choice(WORD_FRAME_RANGES)
+        self.is_plain = rng.random() < PLAIN_CALL_PROBABILITY
         self.pending_keypad = 0
         self.heard_words: list[str] = []
         self.heard_frame_count = 0
@@ -115,7 +118,7 @@ class Caller:
                 self.call.outcome = "hung_up"
                 return
             self.intent = self.choose_intent()
-            if self.intent != "approval":
+            if self.intent != "approval" or self.is_plain:
                 yield from self.generate_turn(self.intent)
                 continue
             (behaviour,) = self.rng.choices(list(OFFER_BEHAVIOURS), list(OFFER_BEHAVIOURS.values()))
@@ -135,6 +138,7 @@ class Caller:
     def generate_listening(self) -> Iterator[bytes]:
         """Yield frames until the agent has asked a question, or until a barge-in."""
         reaction = self.rng.choices(["none", "barge_in", "backchannel", "noise"], [6, 2, 1, 1])[0]
+        reaction = "none" if self.is_plain else reaction
         reaction_frame_count = self.rng.randint(10, 260)
         response_frame_count = None
         while self.silent_frame_count < DEAD_AIR_FRAME_COUNT:
@@ -169,6 +173,8 @@ class Caller:
         return ending if ending in (KEY_REQUEST, AMOUNT_REQUEST, KEYED_AMOUNT_REQUEST) else ""
 
     def draw_response_delay(self) -> int:
+        if self.is_plain:
+            return self.rng.randint(8, 35)
         is_offer = self.heard_words[-1] in ("approve?", "amount.")
         ranges = OFFER_RESPONSE_FRAME_RANGES if is_offer else RESPONSE_FRAME_RANGES
         return self.rng.randint(*self.rng.choices(list(ranges), list(ranges.values()))[0])

@@ -38,7 +38,7 @@ class Scenario:
     seed: int
     fault_mix: str = "basic"
     duration_s: int = 110
-    caller_count: int = 45
+    caller_count: int = 48
     # Concurrent calls from `kiln bench`. They add load and are not recorded.
     background_call_count: int = 0
     # The extra callers stay for the whole run.
