@@ -157,6 +157,11 @@ impl Executor {
                 (call_id, Response::ManifestExists(true))
             }
             Request::HasManifest(_) => return Ok(Some(Response::ManifestExists(false))),
+            // A thread retains allocator pages for every buffer size that it has used, until it ends.
+            request @ Request::ReadFrames { .. } => {
+                let result = thread::scope(|scope| scope.spawn(|| archive.execute(request)).join());
+                return result.expect("a read does not panic").map(Some);
+            }
             request => return archive.execute(request).map(Some),
         };
         let _ = self.announcements.send(Announcement {

@@ -18,6 +18,8 @@ const PURGE_DELAY_MS: std::ffi::c_long = 2500;
 /// Only [`purge_after_bursts`] frees a replica's memory. With a delay of -1, mimalloc would not track it.
 const LOG_PURGE_DELAY_MS: std::ffi::c_long = 24 * 3_600_000;
 const PURGE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// What a burst still used at its first purge is free after this long.
+const BURST_DURATION: Duration = Duration::from_secs(20);
 const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(300);
 
 const MAX_PREFAULT_BYTES: usize = 256 << 20;
@@ -86,20 +88,25 @@ fn read_resident_bytes() -> Option<usize> {
 
 /// Returns free memory to the system once the heap has grown by a tenth and stopped, as after a recovery.
 fn purge_after_bursts() -> Option<()> {
-    let (mut level_bytes, mut previous_bytes, mut purged_at) = (0, 0, Instant::now());
+    let (mut level_bytes, mut previous_bytes, mut deadline) = (0, 0, Instant::now());
     loop {
         std::thread::sleep(PURGE_CHECK_INTERVAL);
         let resident_bytes = read_resident_bytes()?;
-        let has_settled = resident_bytes < previous_bytes + previous_bytes / 20;
+        let has_grown = resident_bytes > level_bytes + level_bytes / 10
+            && resident_bytes < previous_bytes + previous_bytes / 20;
         previous_bytes = resident_bytes;
-        if has_settled && resident_bytes > level_bytes + level_bytes / 10
-            || purged_at.elapsed() >= MAX_PURGE_INTERVAL
-        {
+        if has_grown || Instant::now() >= deadline {
             // SAFETY: mimalloc allows this call from any thread.
             unsafe { mi_collect(true) };
             // The level includes what periodic work faults in again.
             std::thread::sleep(PURGE_CHECK_INTERVAL);
-            (level_bytes, purged_at) = (read_resident_bytes()?, Instant::now());
+            level_bytes = read_resident_bytes()?;
+            deadline = Instant::now()
+                + if has_grown {
+                    BURST_DURATION
+                } else {
+                    MAX_PURGE_INTERVAL
+                };
         }
     }
 }
