@@ -20,6 +20,8 @@ trap '"$KILN_BIN" cluster down' EXIT
 "$KILN_BIN" call keys.toml
 until "$KILN_BIN" calls list | grep archived; do sleep 0.2; done
 mkdir {STOP_MARKER}
+# The syncs that are in flight end while this call waits for the same disk.
+"$KILN_BIN" call keys.toml
 """
 
 

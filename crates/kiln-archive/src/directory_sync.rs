@@ -26,6 +26,23 @@ mod tests {
     type Write = fn(&Archive, &Path) -> Result<(), Error>;
 
     #[test]
+    fn directory_that_is_created_again_is_synced_again() {
+        let root = tempfile::tempdir().unwrap();
+        let settings = Settings {
+            directory: root.path().join("archive"),
+            ..Default::default()
+        };
+        let archive = Archive::create(&settings).unwrap();
+        let calls = archive.get_directory().unwrap().join("calls");
+        for _ in 0..2 {
+            SYNCED_PATHS.take();
+            (archive.put_object(&"calls/1/object".into(), "content".into())).unwrap();
+            assert!(SYNCED_PATHS.take().contains(&calls));
+            std::fs::remove_dir_all(calls.join("1")).unwrap();
+        }
+    }
+
+    #[test]
     fn writes_sync_the_directories_that_another_process_has_created() {
         let writes: [Write; 4] = [
             |archive, path| archive.put_object(path, "content".into()),

@@ -319,11 +319,19 @@ impl Archive {
 
     /// `object_store` would sync each directory that it creates, and [`Self::sync_ancestor_entries`] again.
     fn create_parent_directories(&self, path: &Path) -> Result<(), Error> {
-        if let Some(root) = self.get_directory()
+        if let Backend::Directory {
+            path: root,
+            durable_directories,
+            ..
+        } = &*self.backend
             && let Some(parent) = root.join(path.as_ref()).parent()
             && !parent.exists()
         {
             self.check_identity()?;
+            // A directory that was deleted needs its sync again.
+            for directory in parent.ancestors().take_while(|path| !path.exists()) {
+                (durable_directories.lock().expect("no holder panics")).remove(directory);
+            }
             create_subdirectories(root, parent)?;
         }
         Ok(())
