@@ -1,23 +1,34 @@
 # Logging the agent's audio
 
 ## Problem
-
-The log had the agent's words but not its samples, so an auditor could not hear the offer.
+An auditor must be able to hear the offer, so the log stores the agent's samples. Attached to the caller's frames they were a third of
+every journal, although nothing waits for them, and one disk no longer carried 40,000 calls.
 
 ## Options
+| Option | Cost | Verdict |
+|---|---|---|
+| Control records | 8 kB for each second of speech, in each replica's memory and in every takeover | Not built |
+| Synthesize again at export | Real voices are not reproducible, and a faulty worker's audio is what an audit needs | Not built |
+| The controller writes to the archive | Erasure and retention need a second path | Not built |
+| Attach the frames to the next caller frame | 176 bytes a frame in three journals | The first design. It remains for consent exchanges, and as the fallback |
+| Attach them only in the uploader's copy of a run | One journal, but three different batches, and another uploader lacks the audio | Not built |
+| Send chunks to the uploader's memory, and keep them in the writer until a part has them | No journal. A second list of parts was not needed: a chunk is a group without caller frames, which earlier releases read | Chosen |
 
-Only the last was built.
+Falling back to attachment avoided a second eviction path for archive outages, and a second path for upgrades.
 
-| Option | Cost |
+## What the fault test found
+`no_single_fault_of_a_replica_the_network_or_the_archive_loses_audio` runs eight faults against calls that close at random times. It passed 1,500 seeds after these changes.
+The first two rows came from reasoning, the others from failing tests.
+
+| Loss | Change |
 |---|---|
-| Control records | They stay in each replica's memory and are read at a takeover: 8 KB for each second of speech |
-| Synthesize again at export | Real voices are not reproducible, and a faulty worker's audio is what an audit needs |
-| The controller writes to the archive | A crash loses seconds, and erasure and retention need a second path |
-| Attach sent frames to the next group of caller frames | 176 bytes for each agent frame, in memory only until the next part is archived |
+| Two replicas upload the same frames, and the manifest names the part without the audio | A replica also keeps a part that adds no caller frame |
+| The uploader confirms, is cut off from its peers, and a peer writes the manifest | Every answering replica confirms, when it learns of the part |
+| A recovering replica misses the chunks, copies the closed call and writes the manifest | A closed call's chunks travel with its state |
+| A slow shared disk defers uploads, so the fallback added 45% to its load | The writer holds chunks while uploads are deferred, for at most 30 s |
 
-Attachments follow the headers, where earlier releases wrote nothing, so old groups need no version.
-They are not log entries, and a takeover does not read them. The caller's frames say which were played.
-Frames sent after the last durable caller frame are lost with their controller, and export as silence.
+The quorum protocol is unchanged, so its model is too. The loss of agent audio is no record, because the controller that could write one is
+usually what failed. An export finds it by comparing the played positions with the stored frames.
 
-At 4,000 calls, between two builds that also differed in other ways, the log went from 0.6 to 0.7 cores
-and the controllers from 0.8 to 0.9.
+## Result
+See [the log's cost](log-cost.md).
