@@ -38,11 +38,11 @@ At 3,000 calls, with the first four changes, while about a third of the calls we
 | The event loop | 305 | Sockets and their copy 23%, appending 17%, parts 21%, timers and scans 19%, waiting and waking 9% |
 | Packs | 47 | One copy from cold memory, and the checksum |
 
-At 5,000 calls the syncs alone are 0.5 µs a frame. Three replicas each copy a frame three times and checksum it, about 0.5 µs at the
-measured 1 ns a byte. So the limit on this machine is about 1.0 µs before any bookkeeping or payout, and 1.3 leaves no room for them. The syncs' share falls with more calls in a group.
+At 5,000 calls the syncs alone are 0.5 µs a frame. Three replicas each copy a frame three times and checksum it, about 0.5 µs at an
+estimated 1 ns a byte. So the limit on this machine is about 1.0 µs before any bookkeeping or payout, and 1.3 leaves no room for them. The syncs' share falls with more calls in a group.
 
 Not built: a third replica that syncs lazily (about 7%, but it is the slack that hides a slow one), and runs of six frames (about 6%, but
-acknowledgements renew the playout lease). The writer is about 5% of a controller's samples, and was not changed for speed.
+acknowledgements renew the playout lease). The writer's own functions are about 4% of a controller's samples, so it was not changed for speed.
 
 ## Checkpoints
 A full checkpoint lets older segments go, and costs as much as the call has records: 840 kB after 45 minutes.
@@ -64,7 +64,7 @@ Erasures every two minutes would bring back half of the old cost.
 | 2 to 5 | 172-176 | 21,280-21,380 | 160-200 |
 | 32 to 36 | 159-174 | 21,240-21,270 | 520-565 |
 
-No call had a second full checkpoint after the first minutes. In a mix of ages, a call of 28 minutes pays a calculated 7% for them.
+When all calls are as old, the interval grows faster than their age. In a mix of ages, a call of 28 minutes pays a calculated 7% for full checkpoints.
 
 ## Takeovers of long calls
 Decoding and replaying 45 minutes takes a controller 3 to 5 ms, in a build without link-time optimization. The harm was in reading all of a
