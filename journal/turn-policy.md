@@ -235,6 +235,19 @@ So the convex cost buys the tail and costs cut-offs, and dictation, which comes 
 
 The time before a caller begins her turn would also reveal a slow one. It was not tried, because it is no pause in her speech.
 
+## Results
+
+Real processes, 2,000 native calls on three shared cores, one run a row on seeds that were not used for fitting.
+
+| Workload | p50 ms | p90 ms | p99 ms | p99 of free speech | Mean ms | Cut-offs | Early starts |
+|---|---|---|---|---|---|---|---|
+| `peak` | 484 | 641 | 2,230 | 2,234 | 585 | 0.35% | 2.7% |
+| `peak` | 484 | 636 | 2,232 | 4,330 | 581 | 0.42% | 2.7% |
+| `noisy-lines` | 498 | 731 | 2,470 | 4,338 | 587 | 0.43% | 2.9% |
+| `weak-lines` | 633 | 966 | 4,194 | 4,037 | 750 | 0.32% | 1.9% |
+| `slow-callers` | 509 | 1,830 | 5,132 | 5,136 | 753 | 0.90% | 6.2% |
+| `cancellation-storm` | 542 | 701 | 2,232 | 2,234 | 613 | 0.35% | 2.7% |
+
 ## What stands in the way
 
 | Percent of turns, in virtual time | `noisy-lines`, over 700 ms | `weak-lines`, over 4 s |
@@ -249,7 +262,8 @@ The time before a caller begins her turn would also reveal a slow one. It was no
   for each 0.1 of cut-offs (estimated), and 2 points are needed. The previous policy, with three times the hedges, had 713 ms.
 - **`weak-lines` misses a p99 of 3.5 s.** Nearly all of its protected waits follow nine digits of a number whose tenth was lost. They sound
   exactly like a pause before the last digit, so only a weaker promise shortens them.
-- **p99 is on a cliff.** About 0.8% of free-speech turns are cut off or wait over 4 s. A run of 10,000 turns can exceed 1% by chance.
+- **p99 is on a cliff.** About 0.8% of free-speech turns are cut off or wait over 4 s. A run of 10,000 turns can exceed 1% by chance, as the second one did.
+  On noisy lines, the further cut-offs and the noises that prolong a wait of 2.2 s probably put free speech over it.
 
 ## Real pauses
 
