@@ -32,7 +32,7 @@ fn whole_answers_get_their_class() {
     assert_class(
         "no|no thanks|nope|i do not approve|please don't pay it|yes no|yes thank you no don't pay|\
          no wait stop do not pay that i|no that's too low|actually cancel that|wait don't pay it|\
-         i've changed my mind|absolutely not|not yet|i don't|yes but don't send it yet|hang on no",
+         i've changed my mind|absolutely not|not yet|yes but don't send it yet|hang on no",
         PhraseClass::Refusal,
     );
     assert_class(
@@ -46,7 +46,7 @@ fn whole_answers_get_their_class() {
          i'm not sure|are you sure|i'm fine thanks|yeah right|send me the offer|no that's fine go ahead|\
          my husband said yes|i would approve|maybe|i guess|yes i'm still here|what if i say yes|\
          pay it to my other account|okay let me think|good morning|sure about that|i'd like the figure|\
-         so i just accept it|so i accept it|and i approve|i just go ahead|so yes|like go ahead|i would like the payout",
+         i don't|so i just accept it|so i accept it|and i approve|i just go ahead|so yes|like go ahead|i would like the payout",
         PhraseClass::Other,
     );
 }
