@@ -9,7 +9,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -70,7 +70,16 @@ def start_process(
 class Cluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        table = run_kiln(directory, "cluster", "status")
+        table = ""
+
+        def is_healthy() -> bool:
+            """`cluster status` can exit with 1 just after the start."""
+            nonlocal table
+            with suppress(subprocess.CalledProcessError):
+                table = run_kiln(directory, "cluster", "status")
+            return bool(table)
+
+        wait_until(is_healthy)
         rows = re.findall(r"^(\S+) +\d +127\.0\.0\.1:(\d+)", table, re.MULTILINE)
         self.ports = {name: int(port) for name, port in rows}
 
