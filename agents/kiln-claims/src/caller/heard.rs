@@ -1,5 +1,7 @@
 //! Interprets the agent's English words as a caller hears them, whole or interrupted.
 
+use std::collections::BTreeSet;
+
 use kiln_agent::spoken::split_words;
 use kiln_consent::number_names::SMALL_NAMES;
 use kiln_protocol::UNKNOWN_WORD;
@@ -215,7 +217,8 @@ pub fn classify_reply(text: &str) -> HeardReply {
     reply
 }
 
-/// Replaces each unrecognized word that is the only one missing from one of [`FIXED_PHRASES`].
+/// Replaces each unrecognized word that is the only one missing from one of [`FIXED_PHRASES`],
+/// unless another word would complete an equally long one.
 fn restore_fixed_words(words: &mut [String]) {
     for index in 0..words.len() {
         if words[index] != UNKNOWN_WORD {
@@ -231,9 +234,15 @@ fn restore_fixed_words(words: &mut [String]) {
                 })
             })?;
             // The word before or after a number could be one of its digits.
-            (phrase.len() > 2 || offset == 0).then_some(phrase[offset])
+            (phrase.len() > 2 || offset == 0).then_some((phrase.len(), phrase[offset]))
         };
-        if let Some(word) = FIXED_PHRASES.iter().find_map(find_word) {
+        let candidates = BTreeSet::from_iter(FIXED_PHRASES.iter().filter_map(find_word));
+        let mut longest = candidates.into_iter().rev();
+        if let Some((word_count, word)) = longest.next()
+            && longest
+                .next()
+                .is_none_or(|(other_count, _)| other_count < word_count)
+        {
             words[index] = word.into();
         }
     }
@@ -313,6 +322,15 @@ fn find_last_phrase<T: Copy>(text: &str, phrases: &[(&str, T)]) -> Option<(usize
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lost_word_that_tells_two_statements_apart_is_not_guessed() {
+        let reply = classify_reply(
+            "You want a <unk> claim for your own loss, a fire, on policy ending eight four two. Is that right?",
+        );
+        assert_eq!(reply.question, Some(Question::UnknownConfirmation));
+        assert_eq!(reply.statement, None);
+    }
 
     #[test]
     fn statement_survives_one_lost_word_unless_that_is_a_digit() {
