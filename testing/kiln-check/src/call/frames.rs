@@ -334,8 +334,9 @@ impl CallCheck<'_> {
         self.findings
             .excused
             .add(Exemption::FramesUnconfirmed, unconfirmed.len() as u64);
-        let (stored, delivered): (Vec<_>, Vec<_>) = (delivered.into_iter())
-            .partition(|frame| gap_kind != GapKind::Unlogged && self.has_late_packet(*frame));
+        let may_be_late = self.faults.has_carrier_network && gap_kind != GapKind::Unlogged;
+        let (stored, delivered): (Vec<_>, Vec<_>) =
+            (delivered.into_iter()).partition(|frame| may_be_late && self.has_late_packet(*frame));
         (self.findings.excused).add(Exemption::FramesInLatePackets, stored.len() as u64);
         let find_gateways = |frame: &u32| observation.find_gateways(*frame);
         for frames in delivered.chunk_by(|left, right| find_gateways(left) == find_gateways(right))

@@ -166,13 +166,15 @@ fn cancellation_is_timed_by_its_own_leg_although_another_legs_clock_had_the_same
 }
 
 #[test]
-fn late_packet_stands_for_a_frame_only_with_its_audio_and_a_logged_gap() {
-    for (stored_frame, flags, expected) in [
-        (900, CallerFrame::LOST, None),
-        (901, CallerFrame::LOST, Some(FramesLost)),
-        (900, CallerFrame::SUPPRESSED, Some(FramesLost)),
+fn late_packet_stands_for_a_frame_only_with_its_audio_a_logged_gap_and_a_network() {
+    for (has_network, stored_frame, flags, expected) in [
+        (true, 900, CallerFrame::LOST, None),
+        (false, 900, CallerFrame::LOST, Some(FramesLost)),
+        (true, 901, CallerFrame::LOST, Some(FramesLost)),
+        (true, 900, CallerFrame::SUPPRESSED, Some(FramesLost)),
     ] {
         let report = assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = has_network;
             history.logged_frames[900].flags = flags;
             let audio = history.sent_frames[stored_frame].unwrap().to_vec().into();
             history.add_record(
