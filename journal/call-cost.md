@@ -33,7 +33,10 @@ No part is a sixth, so no one change halves it. A simulated worker's wake-up too
 On separate machines the cost is [per message, not per frame](full-size.md#what-stands-in-the-way), and is twice as high. Larger batches there are worth more than anything in this table.
 
 One machine still does not carry 40,000 native calls. The generator was late in all three runs while half of the cores were idle, and
-the host kept the virtual machine waiting for 15-71 core-seconds a run. Whether its threads, the host or the disk came first was not traced.
+the host kept the virtual machine waiting for 15-71 core-seconds a run. A fourth run, of `c4d738e1` with 16 generator threads, points at the disk: it was 95% busy
+with 600 MB/s of journals, frames were acknowledged after 2.2 s at the median, and 21,369 calls were dropped.
+
+Eight cores admit 6,690 SIP calls, not 10,000. Gateways then take 10.3 µs a frame and the other three roles 9.7, where 10,000 calls allow 13.6 in all.
 
 ## Commands under load
 With 2,500 live calls of up to 100 s, one run each: `cluster status` took 0.06 s, searches 0.06-0.15 s, `calls show` 0.09 s, an export 0.13 s, a refused erasure 0.44 s,
