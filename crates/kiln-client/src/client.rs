@@ -54,6 +54,8 @@ pub struct Client<Id> {
     playout_timer: PlayoutTimer,
     /// The latest `now` of [`Self::poll_uplink`].
     input_read_at: Timestamp,
+    /// The calls whose last agent frame another thread may still be writing.
+    writing_calls: Vec<CallHandle>,
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
@@ -86,6 +88,7 @@ impl<Id: Copy + Eq> Client<Id> {
             outputs: VecDeque::new(),
             playout_timer: PlayoutTimer::default(),
             input_read_at: Timestamp::ZERO,
+            writing_calls: Vec::new(),
             metrics: ClientMetrics::default(),
             rng,
             last_scan_at: Timestamp::ZERO,

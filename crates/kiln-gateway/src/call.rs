@@ -21,6 +21,7 @@ use self::source::{Ending, IDLE_TIMEOUT, Role};
 use crate::leg::{CallSource, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
+use crate::outbox::Outbox;
 use crate::timeline::Timeline;
 
 /// How long after a late iteration no silence is sent.
@@ -34,6 +35,7 @@ const MAX_SIGNALLING_LAG: Duration = Duration::from_millis(100);
 pub(crate) struct Context {
     pub driver: ClientDriver,
     pub metrics: Metrics,
+    pub outbox: Outbox,
     pub apology: Vec<Audio>,
     /// The last time that this gateway was cut off or paused.
     pub last_cut_off_at: Option<Timestamp>,
@@ -56,6 +58,7 @@ impl Context {
         Self {
             driver,
             metrics: Metrics::default(),
+            outbox: Outbox::default(),
             apology,
             last_cut_off_at: None,
             last_outage_at: None,
@@ -208,7 +211,9 @@ impl Call {
             ClientEvent::AudioCancelled { .. } if self.apology.is_some() => {}
             // The next stream repeats the last 500 ms, which include this frame.
             ClientEvent::AgentFrame { .. } if !self.can_play() => self.update_playout(context),
-            ClientEvent::AgentFrame { audio, .. } => self.media.play_frame(now, &audio),
+            ClientEvent::AgentFrame { audio, .. } => {
+                self.media.play_frame(now, &audio, &mut context.outbox)
+            }
             ClientEvent::AudioCancelled { .. } => self.media.clear_audio(now, &mut self.timeline),
             ClientEvent::Acknowledged { frame_count, .. } => {
                 if self
@@ -361,7 +366,7 @@ impl Call {
                 session.defer_silence(context.sheds_output_until);
             }
         }
-        let result = self.media.handle_timeout(now, &mut self.timeline);
+        let result = (self.media).handle_timeout(now, &mut self.timeline, &mut context.outbox);
         if self.apology.is_some() {
             self.advance_apology(now, context);
         }

@@ -17,9 +17,10 @@ use tokio::sync::mpsc;
 
 use self::input::CarrierInput;
 use self::outage_probe::OutageProbe;
-use self::standby::{ThreadUsage, run_with_standbys};
+use self::standby::{Step, SteppedLoop, ThreadUsage, run_with_standbys};
 use crate::gateway::Gateway;
 use crate::leg::{Command, LegId, LegOutcome};
+use crate::outbox::RtpWrite;
 use crate::rtp::PortPool;
 use crate::signalling::Signalling;
 use crate::{Listeners, Settings};
@@ -32,7 +33,22 @@ const IDLE_TICK: Duration = Duration::from_millis(10);
 const MAX_COMMANDS_PER_ITERATION: usize = 128;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Where an iteration is. Any thread can continue it after a write.
+enum Phase {
+    Idle,
+    Playout(Iteration, Vec<(LegId, Command)>),
+    Timers(Iteration),
+}
+
+#[derive(Clone, Copy)]
+struct Iteration {
+    /// The times before and after the sockets were polled.
+    polled_at: Timestamp,
+    started_at: Timestamp,
+}
+
 pub(crate) struct Driver {
+    phase: Phase,
     gateway: Gateway,
     node: Node,
     signalling: Signalling,
@@ -44,6 +60,39 @@ pub(crate) struct Driver {
     refusal: Option<LegOutcome>,
     loop_meter: LoopMeter,
     cpu_sampler: CpuSampler,
+}
+
+impl SteppedLoop for Driver {
+    type Write = RtpWrite;
+
+    fn run_step(&mut self, usage: ThreadUsage) -> anyhow::Result<Step<RtpWrite>> {
+        loop {
+            if !matches!(self.phase, Phase::Idle)
+                && let Some(write) = self.gateway.poll_write(&read_clock)
+            {
+                return Ok(Step::Write(write));
+            }
+            self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
+                Phase::Idle if self.gateway.is_drained(read_clock()) => return Ok(Step::Exit),
+                Phase::Idle => self.start_iteration()?,
+                Phase::Playout(iteration, commands) => {
+                    self.handle_input(iteration.started_at, commands);
+                    Phase::Timers(iteration)
+                }
+                Phase::Timers(iteration) => {
+                    return Ok(Step::WaitUntil(self.finish_iteration(iteration, usage)));
+                }
+            };
+        }
+    }
+
+    fn send_write(write: &RtpWrite) {
+        write.send_packets();
+    }
+
+    fn finish_write(&mut self, write: RtpWrite) {
+        self.gateway.finish_write(write);
+    }
 }
 
 impl Driver {
@@ -71,6 +120,7 @@ impl Driver {
             ports.open_spare_ports(read_clock(), node.registry());
         }
         Self {
+            phase: Phase::Idle,
             gateway,
             node,
             signalling,
@@ -85,17 +135,13 @@ impl Driver {
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        run_with_standbys(std::thread::sleep, |usage| self.run_iteration(usage))?;
+        run_with_standbys(std::thread::sleep, &mut self)?;
         drop((self.gateway, self.commands));
         self.signalling.shut_down();
         Ok(())
     }
 
-    /// Returns when the next iteration is due, or `None` after a drain.
-    fn run_iteration(&mut self, usage: ThreadUsage) -> anyhow::Result<Option<Timestamp>> {
-        if self.gateway.is_drained(read_clock()) {
-            return Ok(None);
-        }
+    fn start_iteration(&mut self) -> anyhow::Result<Phase> {
         let commands = Vec::from_iter(
             std::iter::from_fn(|| self.commands.try_recv().ok()).take(MAX_COMMANDS_PER_ITERATION),
         );
@@ -108,7 +154,15 @@ impl Driver {
         while let Some(event) = self.node.next_event() {
             self.handle_node_event(now, event);
         }
-        self.gateway.start_iteration(polled_at, &read_clock);
+        self.gateway.start_iteration(polled_at);
+        let iteration = Iteration {
+            polled_at,
+            started_at: now,
+        };
+        Ok(Phase::Playout(iteration, commands))
+    }
+
+    fn handle_input(&mut self, now: Timestamp, commands: Vec<(LegId, Command)>) {
         self.signalling.link.set_cut_off(self.gateway.is_cut_off());
         self.input
             .read_sockets(now, &mut self.gateway, &mut self.node);
@@ -116,7 +170,13 @@ impl Driver {
             self.input.release_ports(now, &mut self.gateway);
             self.handle_command(now, leg_id, command);
         }
-        self.gateway.finish_iteration(&read_clock);
+        self.gateway.start_timers(&read_clock);
+    }
+
+    /// Returns when the next iteration is due.
+    fn finish_iteration(&mut self, iteration: Iteration, usage: ThreadUsage) -> Timestamp {
+        let now = iteration.started_at;
+        self.gateway.finish_iteration();
         while let Some(invitation) = self.gateway.poll_invitation() {
             self.signalling.adopt_call(invitation);
         }
@@ -125,7 +185,9 @@ impl Driver {
             self.next_status_at = now + STATUS_INTERVAL;
             self.publish_status(now, usage);
         }
-        self.gateway.ingest().flush(&mut self.node, polled_at);
+        self.gateway
+            .ingest()
+            .flush(&mut self.node, iteration.polled_at);
         let ended_at = read_clock();
         self.record_load(ended_at, usage);
         let has_input = !self.commands.is_empty() || !self.input.ready_sockets.is_empty();
@@ -135,7 +197,7 @@ impl Driver {
             (false, _) => now + TICK,
         };
         self.loop_meter.record_wait(due_at - ended_at);
-        Ok(Some(due_at))
+        due_at
     }
 
     fn update_refusal(&mut self, now: Timestamp) {

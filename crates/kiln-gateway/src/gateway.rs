@@ -13,7 +13,6 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
-use smallvec::SmallVec;
 use tokio::sync::mpsc;
 
 use crate::Settings;
@@ -24,6 +23,7 @@ use crate::invitations::InvitationQueue;
 use crate::isolation::{Isolation, LACKS_CONTROLLER_GAUGE};
 use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome};
 use crate::media::{Media, MediaEnd, RtpPort, StreamSocket};
+use crate::outbox::RtpWrite;
 use crate::pauses::PauseMeter;
 use crate::rtp::{RtpParameters, RtpSession};
 use crate::twilio::TwilioStream;
@@ -41,18 +41,22 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_secs(60);
 /// And this long after a backlog, during which no controller could move its calls.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Serves many carrier calls. It owns no socket, clock or thread: a call writes to the [`RtpPort`] or
-/// [`StreamSocket`] that the driver gave it, so that nothing comes between the fence and the write.
+/// Serves many carrier calls. It owns no socket, clock or thread. A frame that passes the fence is
+/// written to its [`StreamSocket`] at once, or returned as an [`RtpWrite`].
 ///
 /// In each iteration the driver notes the time, polls its sockets, passes the controllers' messages to
 /// [`Self::ingest`] and calls [`Self::start_iteration`]. It then passes in the carriers' input and the
-/// signalling commands, calls [`Self::finish_iteration`], and sends the uplinks with the noted time.
+/// signalling commands, calls [`Self::start_timers`] and [`Self::finish_iteration`], and sends the uplinks
+/// with the noted time. After each `start_` call it calls [`Self::poll_write`] until that returns `None`.
 pub struct Gateway {
     zone: u32,
     context: Context,
     calls: Slab<Call>,
     /// Each call's next timeout, in a dense array that is cheap to scan.
     deadlines: Vec<Timestamp>,
+    /// The calls whose timers have yet to run in this iteration, with the next one last.
+    due_indexes: Vec<usize>,
+    played_frame_count: usize,
     indexes_by_leg: FxHashMap<LegId, usize>,
     indexes_by_handle: Vec<usize>,
     invitations: InvitationQueue<Invitation>,
@@ -91,6 +95,8 @@ impl Gateway {
             ),
             calls: Slab::new(),
             deadlines: Vec::new(),
+            due_indexes: Vec::new(),
+            played_frame_count: 0,
             indexes_by_leg: FxHashMap::default(),
             indexes_by_handle: Vec::new(),
             invitations: InvitationQueue::new(),
@@ -114,26 +120,53 @@ impl Gateway {
         &mut self.context.driver
     }
 
-    /// Plays the agent audio that is due. It precedes the carriers' input, because its stamps expire.
-    pub fn start_iteration(&mut self, polled_at: Timestamp, read_clock: &impl Fn() -> Timestamp) {
+    /// Agent audio that is due follows. It precedes the carriers' input, because its stamps expire.
+    pub fn start_iteration(&mut self, polled_at: Timestamp) {
         let interval = polled_at - std::mem::replace(&mut self.polled_at, polled_at);
         self.context.record_poll_interval(polled_at, interval);
         self.pauses.record_interval(interval);
         // Without calls, the event loop sleeps until its next event.
         let busy_interval = interval * u32::from(!self.calls.is_empty());
         self.invitations.start_iteration(busy_interval);
-        self.handle_client_events(read_clock);
     }
 
-    /// Runs the timers.
-    pub fn finish_iteration(&mut self, read_clock: &impl Fn() -> Timestamp) {
+    /// Finds the calls whose timers are due.
+    pub fn start_timers(&mut self, read_clock: &impl Fn() -> Timestamp) {
         let now = self.polled_at;
         self.context.driver.client.handle_timeout(read_clock());
-        self.handle_client_events(read_clock);
         if now >= self.next_timer_at {
             self.next_timer_at = now + TIMER_INTERVAL;
-            self.update_due_calls(now, |call, context| call.handle_timeout(now, context));
+            let indexes = (0..self.deadlines.len()).rev();
+            (self.due_indexes).extend(indexes.filter(|index| self.deadlines[*index] <= now));
         }
+    }
+
+    /// Handles the client's events and then the timers, until a call has packets to send. That call
+    /// sends no more until [`Self::finish_write`], so another thread may go on with the others.
+    #[inline]
+    pub fn poll_write(&mut self, read_clock: &impl Fn() -> Timestamp) -> Option<RtpWrite> {
+        let write = (self.handle_client_events(read_clock)).or_else(|| self.run_timers())?;
+        self.context.driver.client.start_write(write.call);
+        Some(write)
+    }
+
+    /// Records that the packets of `write` were sent.
+    #[inline]
+    pub fn finish_write(&mut self, write: RtpWrite) {
+        self.context.driver.client.finish_write(write.call);
+    }
+
+    /// Makes every write of [`Self::poll_write`], for a driver with one thread.
+    pub fn send_packets(&mut self, read_clock: &impl Fn() -> Timestamp) {
+        while let Some(write) = self.poll_write(read_clock) {
+            write.send_packets();
+            self.finish_write(write);
+        }
+    }
+
+    /// Runs the periodic checks.
+    pub fn finish_iteration(&mut self) {
+        let now = self.polled_at;
         if now >= self.next_check_at {
             self.next_check_at = now + CHECK_INTERVAL;
             self.check_health(self.context.latest_time);
@@ -459,15 +492,13 @@ impl Gateway {
         }
     }
 
-    fn handle_client_events(&mut self, read_clock: &impl Fn() -> Timestamp) {
-        let mut frame_count = 0;
+    fn handle_client_events(&mut self, read_clock: &impl Fn() -> Timestamp) -> Option<RtpWrite> {
         loop {
             // The fence is checked directly before each write, so a pause can delay one frame only.
             let now = read_clock();
             self.context.latest_time = now;
-            let event = match self.context.driver.client.poll_event(now) {
-                None => return,
-                Some(ClientEvent::Invited(invitation)) => {
+            let event = match self.context.driver.client.poll_event(now)? {
+                ClientEvent::Invited(invitation) => {
                     if invitation.is_duplicate_check
                         || self.drain_deadline.is_none()
                             && (!invitation.is_optional || self.has_room())
@@ -476,7 +507,7 @@ impl Gateway {
                     }
                     continue;
                 }
-                Some(event) => event,
+                event => event,
             };
             self.is_evacuating |= matches!(event, ClientEvent::MoveRequested { .. });
             let is_frame = matches!(event, ClientEvent::AgentFrame { .. });
@@ -484,7 +515,7 @@ impl Gateway {
             self.update_call(self.indexes_by_handle[handle.index()], |call, context| {
                 call.handle_client_event(now, context, event)
             });
-            if is_frame && frame_count % PREFETCH_BATCH_SIZE == 0 {
+            if is_frame && self.played_frame_count.is_multiple_of(PREFETCH_BATCH_SIZE) {
                 let handles = self
                     .context
                     .driver
@@ -493,7 +524,30 @@ impl Gateway {
                     .take(PREFETCH_BATCH_SIZE);
                 self.prefetch_calls(handles.map(|handle| self.indexes_by_handle[handle.index()]));
             }
-            frame_count += usize::from(is_frame);
+            self.played_frame_count += usize::from(is_frame);
+            if let Some(write) = self.context.outbox.take_write(handle) {
+                return Some(write);
+            }
+        }
+    }
+
+    fn run_timers(&mut self) -> Option<RtpWrite> {
+        let now = self.polled_at;
+        loop {
+            if self.due_indexes.len().is_multiple_of(PREFETCH_BATCH_SIZE) {
+                let indexes = self.due_indexes.iter().rev().take(PREFETCH_BATCH_SIZE);
+                self.prefetch_calls(indexes.copied());
+            }
+            let index = self.due_indexes.pop()?;
+            let Some(handle) = (self.calls.get(index).map(|call| call.handle))
+                .filter(|handle| !self.context.driver.client.is_writing(*handle))
+            else {
+                continue;
+            };
+            self.update_call(index, |call, context| call.handle_timeout(now, context));
+            if let Some(write) = self.context.outbox.take_write(handle) {
+                return Some(write);
+            }
         }
     }
 
@@ -551,7 +605,7 @@ impl Gateway {
         };
         let is_probe_due = self.carrier_silence.poll_probe();
         let is_partitioned = self.isolation.is_partitioned();
-        self.update_due_calls(Timestamp::MAX, |call, context| {
+        self.update_all_calls(|call, context| {
             if ends_copies || is_useless_copy(call) {
                 call.release_copy(now);
             } else if is_partitioned && !call.is_redundant() {
@@ -566,18 +620,12 @@ impl Gateway {
         });
     }
 
-    /// Applies `update` to each call whose next timeout is at `time` or earlier.
-    fn update_due_calls(&mut self, time: Timestamp, update: impl Fn(&mut Call, &mut Context)) {
-        let mut indexes = 0..self.deadlines.len();
-        while !indexes.is_empty() {
-            let batch: SmallVec<[usize; PREFETCH_BATCH_SIZE]> = (indexes.by_ref())
-                .filter(|index| self.deadlines[*index] <= time)
-                .take(PREFETCH_BATCH_SIZE)
-                .collect();
-            self.prefetch_calls(batch.iter().copied());
-            for index in batch {
-                self.update_call(index, &update);
+    fn update_all_calls(&mut self, update: impl Fn(&mut Call, &mut Context)) {
+        for index in 0..self.deadlines.len() {
+            if index.is_multiple_of(PREFETCH_BATCH_SIZE) {
+                self.prefetch_calls(index..index + PREFETCH_BATCH_SIZE);
             }
+            self.update_call(index, &update);
         }
     }
 

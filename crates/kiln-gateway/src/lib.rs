@@ -18,6 +18,7 @@ mod leg;
 mod listener;
 mod media;
 mod metrics;
+mod outbox;
 mod pacing;
 mod pauses;
 mod refusals;
@@ -44,6 +45,7 @@ pub mod core {
         StartedCall,
     };
     pub use crate::media::{MediaEnd, RtpPort, StreamSocket};
+    pub use crate::outbox::RtpWrite;
     pub use crate::rtp::{ConfirmedSource, Datagram, RtpParameters};
     pub use crate::twilio::TwilioStream;
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
 
+use crate::outbox::Outbox;
 use crate::rtp::{Datagram, RtpSession};
 use crate::timeline::Timeline;
 use crate::twilio::TwilioStream;
@@ -75,13 +76,15 @@ impl Media {
         }
     }
 
-    pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
+    pub fn play_frame(&mut self, now: Timestamp, audio: &Audio, outbox: &mut Outbox) {
         match self {
             Self::None => {}
             Self::Twilio(stream) => stream.play_frame(now, audio),
             Self::Rtp(session, port) => {
                 session.set_sending(true);
-                session.play_frame(now, audio, &mut |datagram| port.send_datagram(datagram))
+                session.play_frame(now, audio, &mut |datagram| {
+                    outbox.push_datagram(port, datagram)
+                })
             }
         }
     }
@@ -111,13 +114,14 @@ impl Media {
         &mut self,
         now: Timestamp,
         timeline: &mut Timeline,
+        outbox: &mut Outbox,
     ) -> Result<(), MediaEnd> {
         match self {
             Self::None => Ok(()),
             Self::Twilio(stream) => stream.handle_timeout(now, timeline),
-            Self::Rtp(session, port) => {
-                session.handle_timeout(now, timeline, &mut |datagram| port.send_datagram(datagram))
-            }
+            Self::Rtp(session, port) => session.handle_timeout(now, timeline, &mut |datagram| {
+                outbox.push_datagram(port, datagram)
+            }),
         }
     }
 

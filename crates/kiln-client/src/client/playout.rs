@@ -30,6 +30,25 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
+    /// Holds the call's next agent frames before the fence until [`Self::finish_write`], so that they
+    /// cannot overtake a frame whose thread is stalled.
+    #[inline]
+    pub fn start_write(&mut self, handle: CallHandle) {
+        self.writing_calls.push(handle);
+    }
+
+    /// Undoes [`Self::start_write`].
+    #[inline]
+    pub fn finish_write(&mut self, handle: CallHandle) {
+        self.writing_calls.retain(|call| *call != handle);
+    }
+
+    /// Returns whether the call is between [`Self::start_write`] and [`Self::finish_write`].
+    #[inline]
+    pub fn is_writing(&self, handle: CallHandle) -> bool {
+        self.writing_calls.contains(&handle)
+    }
+
     /// Iterates over the calls of the next agent frames, so that their state can be prefetched.
     #[inline]
     pub fn iter_next_played_calls(&self) -> impl Iterator<Item = CallHandle> + Clone {
@@ -112,7 +131,9 @@ impl<Id: Copy + Eq> Client<Id> {
         match call.state {
             State::Attached(route) if !call.playout.is_empty() => {
                 if call.playout.get_due_time() < next_tick {
-                    event = self.pass_fence(now, handle, route);
+                    if !self.is_writing(handle) {
+                        event = self.pass_fence(now, handle, route);
+                    }
                     earliest_at = if event.is_some() { now } else { next_tick };
                 }
             }

@@ -124,7 +124,8 @@ impl Call {
             None => {}
             Some(Step::Play { .. }) if is_deferred => {}
             Some(Step::Play { frame_index }) => {
-                self.media.play_frame(now, &context.apology[frame_index])
+                self.media
+                    .play_frame(now, &context.apology[frame_index], &mut context.outbox)
             }
             Some(Step::Finished {
                 elapsed_frame_count,

@@ -1,8 +1,8 @@
 //! Keeps an event loop running while the core of its thread is stalled.
 //!
 //! A host deschedules each virtual core separately, and Linux cannot move a thread off a core that does
-//! not run. So standby threads wait on separate cores, and one runs any iteration that is overdue. Only
-//! one thread runs at a time, so a stall during an iteration is not covered.
+//! not run. So standby threads wait on separate cores, and one continues a loop that is overdue. Writes are
+//! most of an iteration and run outside the lock, so only a stall between two writes is not covered.
 //! `journal/gateway-standby.md` has the measurements.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use kiln_net::{read_clock, read_thread_cpu_time};
 use kiln_protocol::Timestamp;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// How overdue an iteration is when each standby runs it, within the 40 ms that a caller does not hear.
@@ -24,6 +24,9 @@ const TAKEOVER_DELAYS: [Duration; 3] = [
 /// The same for the standby that ran the previous iteration. It lets a recovered primary go first.
 const CONTINUATION_DELAY: Duration = Duration::from_millis(1);
 
+/// How long a thread that has sent a write waits for another to release the lock.
+const RELOCK_INTERVAL: Duration = Duration::from_micros(200);
+
 /// What an iteration knows of the threads.
 #[derive(Clone, Copy, Default)]
 pub(super) struct ThreadUsage {
@@ -32,28 +35,46 @@ pub(super) struct ThreadUsage {
     pub standby_iteration_count: u64,
 }
 
-struct State<F> {
-    run_iteration: F,
+/// What a loop does next.
+pub(super) enum Step<W> {
+    Write(W),
+    WaitUntil(Timestamp),
+    Exit,
+}
+
+/// An event loop whose iterations any thread can continue at a write.
+pub(super) trait SteppedLoop: Send {
+    type Write;
+
+    /// Starts or continues an iteration. Other threads' writes may be unfinished.
+    fn run_step(&mut self, usage: ThreadUsage) -> anyhow::Result<Step<Self::Write>>;
+    fn send_write(write: &Self::Write);
+    fn finish_write(&mut self, write: Self::Write);
+}
+
+struct State<'a, L> {
+    event_loop: &'a mut L,
+    step_count: u64,
     usage: ThreadUsage,
     result: anyhow::Result<()>,
 }
 
-struct SharedLoop<F> {
-    state: Mutex<State<F>>,
-    /// When the next iteration is due, in microseconds.
+struct SharedLoop<'a, L> {
+    state: Mutex<State<'a, L>>,
+    /// When the next step is due, in microseconds.
     due_us: AtomicU64,
     is_finished: AtomicBool,
 }
 
-/// Calls `run_iteration` at each time that it returns, until it returns `None` or fails. The calling
-/// thread is the primary, and waits with `sleep`.
+/// Runs `event_loop` until it exits or fails. The calling thread is the primary, and waits with `sleep`.
 pub(super) fn run_with_standbys(
     sleep: impl FnMut(Duration),
-    run_iteration: impl FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>> + Send,
+    event_loop: &mut impl SteppedLoop,
 ) -> anyhow::Result<()> {
     let shared = SharedLoop {
         state: Mutex::new(State {
-            run_iteration,
+            event_loop,
+            step_count: 0,
             usage: ThreadUsage::default(),
             result: Ok(()),
         }),
@@ -85,7 +106,7 @@ impl Drop for FinishGuard<'_> {
     }
 }
 
-impl<F: FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>>> SharedLoop<F> {
+impl<'a, L: SteppedLoop> SharedLoop<'a, L> {
     fn is_finished(&self) -> bool {
         self.is_finished.load(Ordering::Relaxed)
     }
@@ -99,14 +120,15 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>>> SharedLoop<F> {
         let mut counted_cpu_time = Duration::ZERO;
         while !self.is_finished() {
             // A blocked thread can be handed the lock while its core is stalled.
-            let Some(mut state) = self.state.try_lock() else {
+            let Some(state) = self.state.try_lock() else {
                 sleep(TAKEOVER_DELAYS[0]);
                 continue;
             };
             if self.read_due_time() <= read_clock() {
-                self.run_iteration(&mut state, &mut counted_cpu_time);
+                self.run_iteration(state, &mut counted_cpu_time);
+            } else {
+                drop(state);
             }
-            drop(state);
             sleep(self.read_due_time() - read_clock());
         }
     }
@@ -128,8 +150,7 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>>> SharedLoop<F> {
             } else if let Some(mut state) = self.state.try_lock() {
                 if self.read_due_time() == due_at {
                     state.usage.standby_iteration_count += 1;
-                    self.run_iteration(&mut state, &mut counted_cpu_time);
-                    own_due_at = Some(self.read_due_time());
+                    own_due_at = self.run_iteration(state, &mut counted_cpu_time);
                 }
             } else {
                 thread::sleep(takeover_delay);
@@ -137,20 +158,45 @@ impl<F: FnMut(ThreadUsage) -> anyhow::Result<Option<Timestamp>>> SharedLoop<F> {
         }
     }
 
+    /// Returns when the next iteration is due, unless the loop has ended or another thread has taken over.
     /// `counted_cpu_time` is the part of this thread's CPU time that `state.usage` includes.
-    fn run_iteration(&self, state: &mut State<F>, counted_cpu_time: &mut Duration) {
-        if self.is_finished() {
-            return;
-        }
+    fn run_iteration<'s>(
+        &'s self,
+        mut state: MutexGuard<'s, State<'a, L>>,
+        counted_cpu_time: &mut Duration,
+    ) -> Option<Timestamp> {
         let cpu_time = read_thread_cpu_time();
         state.usage.cpu_time += cpu_time - std::mem::replace(counted_cpu_time, cpu_time);
-        match (state.run_iteration)(state.usage) {
-            Ok(Some(due_at)) => self.due_us.store(due_at.as_micros(), Ordering::Relaxed),
-            result => {
-                state.result = result.map(drop);
-                self.is_finished.store(true, Ordering::Relaxed);
+        while !self.is_finished() {
+            state.step_count += 1;
+            let (step_count, usage) = (state.step_count, state.usage);
+            match state.event_loop.run_step(usage) {
+                Ok(Step::Write(write)) => {
+                    (self.due_us).store(read_clock().as_micros(), Ordering::Relaxed);
+                    drop(state);
+                    L::send_write(&write);
+                    state = loop {
+                        match self.state.try_lock() {
+                            Some(state) => break state,
+                            None => thread::sleep(RELOCK_INTERVAL),
+                        }
+                    };
+                    state.event_loop.finish_write(write);
+                    if state.step_count != step_count {
+                        break;
+                    }
+                }
+                Ok(Step::WaitUntil(due_at)) => {
+                    self.due_us.store(due_at.as_micros(), Ordering::Relaxed);
+                    return Some(due_at);
+                }
+                result => {
+                    state.result = result.map(drop);
+                    self.is_finished.store(true, Ordering::Relaxed);
+                }
             }
         }
+        None
     }
 }
 
@@ -176,6 +222,37 @@ mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// A write is a function to call outside the lock.
+    type Write = Box<dyn Fn()>;
+
+    /// The closure also gets the number of finished writes.
+    struct ClosureLoop<F>(F, u32);
+
+    impl<F: FnMut(ThreadUsage, u32) -> anyhow::Result<Step<Write>> + Send> SteppedLoop
+        for ClosureLoop<F>
+    {
+        type Write = Write;
+
+        fn run_step(&mut self, usage: ThreadUsage) -> anyhow::Result<Step<Write>> {
+            self.0(usage, self.1)
+        }
+
+        fn send_write(write: &Write) {
+            write();
+        }
+
+        fn finish_write(&mut self, _: Write) {
+            self.1 += 1;
+        }
+    }
+
+    fn run_closure(
+        sleep: impl FnMut(Duration),
+        run_step: impl FnMut(ThreadUsage, u32) -> anyhow::Result<Step<Write>> + Send,
+    ) -> anyhow::Result<()> {
+        run_with_standbys(sleep, &mut ClosureLoop(run_step, 0))
+    }
 
     fn build_core_set(cores: &[usize]) -> CpuSet {
         let mut set = CpuSet::new();
@@ -206,25 +283,49 @@ mod tests {
             Some(receiver) => receiver.recv_timeout(TIMEOUT).expect("no standby ran"),
             None => thread::sleep(duration),
         };
-        run_with_standbys(sleep, |usage| {
+        run_closure(sleep, |usage, _| {
             assert!(read_clock() >= due_at);
             let is_primary = thread::current().id() == primary;
             standby_count += u64::from(!is_primary);
             assert_eq!(usage.standby_iteration_count, standby_count);
             if standby_count >= 5 && is_primary {
-                return Ok(None);
+                return Ok(Step::Exit);
             } else if standby_count == 5 {
                 sender.send(()).unwrap();
             }
             due_at = read_clock() + Duration::from_millis(4);
-            Ok(Some(due_at))
+            Ok(Step::WaitUntil(due_at))
+        })
+        .unwrap();
+    }
+
+    #[test]
+    fn another_thread_continues_while_a_write_is_stalled() {
+        if sched_getaffinity(None).unwrap().count() < 2 {
+            return eprintln!("skipped: a standby needs two cores");
+        }
+        let (sender, receiver) = mpsc::channel();
+        let (mut stall, mut step_count) = (Some(receiver), 0);
+        run_closure(thread::sleep, |_, finished_write_count| {
+            if let Some(receiver) = stall.take() {
+                let wait = move || receiver.recv_timeout(TIMEOUT).expect("no other thread ran");
+                return Ok(Step::Write(Box::new(wait)));
+            }
+            step_count += 1;
+            if finished_write_count == 1 {
+                assert!(step_count > 5);
+                return Ok(Step::Exit);
+            } else if step_count == 5 {
+                sender.send(()).unwrap();
+            }
+            Ok(Step::WaitUntil(read_clock() + Duration::from_millis(4)))
         })
         .unwrap();
     }
 
     #[test]
     fn error_of_an_iteration_ends_every_thread() {
-        let result = run_with_standbys(thread::sleep, |_| anyhow::bail!("poll failed"));
+        let result = run_closure(thread::sleep, |_, _| anyhow::bail!("poll failed"));
         assert_eq!(result.unwrap_err().to_string(), "poll failed");
     }
 }

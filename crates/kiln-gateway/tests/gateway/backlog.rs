@@ -39,10 +39,12 @@ fn any_audio_in_a_backlog_extends_a_hold_because_an_info_key_may_follow() {
             .client
             .handle_downlink(now, connection, &downlink)
             .unwrap();
-        gateway.start_iteration(now, &|| now);
+        gateway.start_iteration(now);
+        gateway.send_packets(&|| now);
 
         now += Duration::from_millis(pause_ms);
-        gateway.start_iteration(now, &|| now);
+        gateway.start_iteration(now);
+        gateway.send_packets(&|| now);
         for sequence in 0..20 {
             gateway.handle_packet(now, Some(0), address, &build_rtp_packet(sequence, sample));
         }

@@ -67,8 +67,11 @@ fn measure_drain_s(outage_s: std::ops::Range<u64>) -> u64 {
         if !outage_s.contains(&(now - started_at).as_secs()) {
             send_downlink(&mut gateway, now, Some(Kind::LeaseRenewed(now.as_micros())));
         }
-        gateway.start_iteration(now, &|| now);
-        gateway.finish_iteration(&|| now);
+        gateway.start_iteration(now);
+        gateway.send_packets(&|| now);
+        gateway.start_timers(&|| now);
+        gateway.send_packets(&|| now);
+        gateway.finish_iteration();
     }
     (now - started_at).as_secs_f64().round() as u64
 }

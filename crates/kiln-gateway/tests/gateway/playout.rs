@@ -27,8 +27,12 @@ impl RtpPort for PausingPort {
     }
 }
 
-/// Gives each call one agent frame, and returns the packets that are sent.
-fn play_frames(previous_interval: Duration, pause: Duration) -> Vec<Vec<u8>> {
+/// Gives each call `frame_count` agent frames.
+fn queue_frames(
+    previous_interval: Duration,
+    pause: Duration,
+    frame_count: u32,
+) -> (Gateway, Arc<PausingPort>) {
     let port = Arc::new(PausingPort {
         clock: START.into(),
         pause: pause.into(),
@@ -66,18 +70,21 @@ fn play_frames(previous_interval: Duration, pause: Duration) -> Vec<Vec<u8>> {
         );
         let kind = Some(controller_control::Kind::Opened(Default::default()));
         downlink.controls.push(ControllerControl { stream, kind });
-        frames.push(AgentFrame {
+        frames.extend((0..frame_count).map(|index| AgentFrame {
             stream,
             epoch: Epoch::new(1, 0),
-            index: 0,
+            index,
             stamp_us: START.as_micros(),
             audio: [9; 160],
-        });
+        }));
     }
     for polled_at in [START - previous_interval, START] {
-        gateway.start_iteration(polled_at, &|| START);
+        gateway.start_iteration(polled_at);
+        gateway.send_packets(&|| START);
     }
-    gateway.finish_iteration(&|| START);
+    gateway.start_timers(&|| START);
+    gateway.send_packets(&|| START);
+    gateway.finish_iteration();
     port.packets.lock().clear();
     downlink.frames = frames.as_bytes().to_vec().into();
     gateway
@@ -85,7 +92,14 @@ fn play_frames(previous_interval: Duration, pause: Duration) -> Vec<Vec<u8>> {
         .client
         .handle_downlink(START, connection, &downlink)
         .unwrap();
-    gateway.start_iteration(START, &|| *port.clock.lock());
+    gateway.start_iteration(START);
+    (gateway, port)
+}
+
+/// Gives each call one agent frame, and returns the packets that are sent.
+fn play_frames(previous_interval: Duration, pause: Duration) -> Vec<Vec<u8>> {
+    let (mut gateway, port) = queue_frames(previous_interval, pause, 1);
+    gateway.send_packets(&|| *port.clock.lock());
     port.packets.lock().clone()
 }
 
@@ -103,4 +117,24 @@ fn pause_after_the_fence_delays_one_frame_which_keeps_its_rtp_timestamp() {
 fn slow_iteration_sheds_no_agent_frame_that_passes_the_fence() {
     let packets = play_frames(Duration::from_millis(60), Duration::ZERO);
     assert_eq!(packets.len(), CALL_COUNT as usize);
+}
+
+#[test]
+fn stalled_write_holds_only_its_own_call_before_the_fence() {
+    for (stall_ms, expected_held_count) in [(50, 2), (200, 0)] {
+        let (mut gateway, port) = queue_frames(Duration::ZERO, Duration::ZERO, 3);
+        let stalled_write = gateway.poll_write(&|| START).unwrap();
+        for elapsed_ms in [0, 20, 40] {
+            gateway.send_packets(&|| START + Duration::from_millis(elapsed_ms));
+        }
+        let other_count = 3 * (CALL_COUNT as usize - 1);
+        assert_eq!(port.packets.lock().len(), other_count);
+        stalled_write.send_packets();
+        gateway.finish_write(stalled_write);
+        gateway.send_packets(&|| START + Duration::from_millis(stall_ms));
+        assert_eq!(
+            port.packets.lock().len(),
+            other_count + 1 + expected_held_count
+        );
+    }
 }

@@ -50,9 +50,12 @@ impl Process for GatewayProcess {
         if context.is_draining {
             gateway.start_draining(now);
         }
-        gateway.start_iteration(now, &|| now);
+        gateway.start_iteration(now);
+        gateway.send_packets(&|| now);
         self.signalling.handle_requests(context, gateway);
-        gateway.finish_iteration(&|| now);
+        gateway.start_timers(&|| now);
+        gateway.send_packets(&|| now);
+        gateway.finish_iteration();
         self.signalling.handle_events(context, gateway);
         while gateway.poll_removed_call().is_some() {}
         let deadline = self
