@@ -141,3 +141,8 @@ The gateways' own pauses are no longer the cause. Standby threads ran 4,407 pass
 | A returning zone overloads the log | Replicas held 2-6 GB of journal. For over 200 s after the run, most reads of two groups by 80 checkers failed with "no reachable quorum" | Not traced |
 
 Half of the surviving gateways had their final load 3 s after the fault, 90% after 22.5 s and all after 24 s. Their acknowledgements did not return to normal while it lasted.
+
+## A tenth of the size, at `cefc4303`
+
+**Question.** Is the mesh what saturates a controller on these machines? With 9 gateways instead of 88 and the same calls on each machine, what
+does a controller cost, which packets remain, and what causes the stutter that is left?

@@ -29,6 +29,8 @@ define_mergeable! {
         pub stolen_s: f64,
         /// The time for which the data directory's device had requests in flight.
         pub disk_busy_s: f64,
+        /// Sent and received, on every interface but the loopback.
+        pub packet_count: f64,
     }
 }
 
@@ -70,7 +72,11 @@ impl KernelUsage {
             .find(|disk| device == Ok(rustix::fs::makedev(disk.major as u32, disk.minor as u32)));
         let elapsed_s = kiln_net::read_clock().as_micros() as f64 / 1e6;
         let interrupt_ticks = total.irq.unwrap_or(0) + total.softirq.unwrap_or(0);
+        let interfaces = procfs::net::dev_status()?.into_values();
+        let packet_counts = (interfaces.filter(|interface| interface.name != "lo"))
+            .map(|interface| interface.sent_packets + interface.recv_packets);
         Ok(Self {
+            packet_count: packet_counts.sum::<u64>() as f64,
             elapsed_s,
             core_s: elapsed_s * cpu_time.len() as f64,
             busy_s: convert_ticks(total.user + total.nice + total.system + interrupt_ticks),
@@ -86,6 +92,7 @@ impl KernelUsage {
             busy_s: self.busy_s - earlier.busy_s,
             stolen_s: self.stolen_s - earlier.stolen_s,
             disk_busy_s: self.disk_busy_s - earlier.disk_busy_s,
+            packet_count: self.packet_count - earlier.packet_count,
         }
     }
 }

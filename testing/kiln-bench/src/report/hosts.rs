@@ -136,6 +136,10 @@ fn list_figures(usage: Option<&ProcessUsage>, kernel: &KernelUsage) -> Figures {
         ("machine_busy", kernel.busy_s / kernel.core_s),
         ("machine_stolen", kernel.stolen_s / kernel.core_s),
         ("machine_disk_busy", kernel.disk_busy_s / kernel.elapsed_s),
+        (
+            "machine_packets_per_s",
+            kernel.packet_count / kernel.elapsed_s,
+        ),
     ];
     if let Some(usage) = usage {
         let totals = [

@@ -16,7 +16,7 @@ const PHASE_COLUMNS: [(&str, &str, f64); 7] = [
     ("heard", "heard", 1.0),
     ("% by wait", "set_by_wait_share", 100.0),
 ];
-const USAGE_COLUMNS: [(&str, &str, f64); 7] = [
+const USAGE_COLUMNS: [(&str, &str, f64); 8] = [
     ("computing", "computing", 100.0),
     ("kernel", "kernel", 100.0),
     ("no core", "waiting_for_core", 100.0),
@@ -24,6 +24,7 @@ const USAGE_COLUMNS: [(&str, &str, f64); 7] = [
     ("disk busy", "machine_disk_busy", 100.0),
     ("host busy", "machine_busy", 100.0),
     ("stolen", "machine_stolen", 100.0),
+    ("packets/ms", "machine_packets_per_s", 0.001),
 ];
 
 pub(super) fn write_tables(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
@@ -94,7 +95,7 @@ fn write_row(formatter: &mut Formatter<'_>, label: &str, cells: &[String]) -> fm
     write!(formatter, "{:<24}", label.replace('_', " "))?;
     cells
         .iter()
-        .try_for_each(|cell| write!(formatter, "{cell:>10}"))?;
+        .try_for_each(|cell| write!(formatter, "{cell:>11}"))?;
     writeln!(formatter)
 }
 
