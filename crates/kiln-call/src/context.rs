@@ -56,7 +56,7 @@ impl Context {
 pub struct LoadHint {
     /// Attempts on a partial transcript need this confidence. Above 1 stops speculation.
     pub min_speculation_confidence: f32,
-    /// Synthesize only for final transcripts, and no further ahead than playout needs.
+    /// Synthesize only for final transcripts.
     pub is_tts_saturated: bool,
     /// The time that the `asr` workers declare for a final. It raises `final_timeout_ms`.
     pub asr_compute_ms: u32,

@@ -42,6 +42,10 @@ define_metrics! {
     asr_replays,
     /// `reasoning` and `tts` requests that failed or timed out.
     stage_failures,
+    /// Frames of replies that `tts` has returned.
+    synthesized_frames,
+    /// Those that a cancellation discarded before they had played.
+    discarded_frames,
     /// Times that playout went back to the client's position.
     rewinds,
     /// Cancellations that waited for the client to leave the long fence.

@@ -113,7 +113,7 @@ pub struct SchedulerSettings {
     pub deadline_hedging: bool,
     /// Hedging stops at this utilization.
     pub hedge_max_utilization: f64,
-    /// At this utilization, requests whose result is not needed yet wait in the controller.
+    /// At this utilization, clauses that playout does not need yet wait in the controller.
     pub deferral_utilization: f64,
     /// Above this `reasoning` utilization, speculation needs more and more confidence.
     pub speculation_max_utilization: f64,
@@ -138,7 +138,7 @@ impl Default for SchedulerSettings {
             hedge_quantile: 0.7,
             deadline_hedging: true,
             hedge_max_utilization: 1.0,
-            deferral_utilization: 0.85,
+            deferral_utilization: 0.9,
             speculation_max_utilization: 0.85,
             steering: true,
             priorities: true,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kiln_protocol::node::{Stage, WorkerLoad};
 use kiln_protocol::worker::{
@@ -17,9 +18,11 @@ use crate::{JobEvent, JobId, Model};
 
 /// Requests that may wait for each slot.
 const QUEUE_LENGTH_PER_SLOT: usize = 8;
+/// How long a request may wait past its slack for those of callers who have heard nothing yet.
+const PREFETCH_TOLERANCE: Duration = Duration::from_millis(400);
 
 /// Runs controllers' requests on a [`Model`]: committed work first, then speculation by
-/// confidence, then hedges.
+/// confidence, then work that has slack by its deadline, then hedges.
 ///
 /// After any `handle_*` call, drain [`Self::poll_transmit`] and read [`Self::poll_timeout`].
 pub struct Worker<M> {
@@ -56,6 +59,7 @@ struct Job {
     call_id: CallId,
     epoch: Epoch,
     rank: Rank,
+    received_at: Timestamp,
     /// `None` while the job is queued.
     started_at: Option<Timestamp>,
     invalidated_at: Option<Timestamp>,
@@ -66,7 +70,13 @@ struct Job {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
     Committed,
-    Speculative { confidence: Reverse<u16> },
+    Speculative {
+        confidence: Reverse<u16>,
+    },
+    /// Committed work that follows queued audio. It ranks as `Committed` from `due_at`, and once it runs.
+    Prefetch {
+        due_at: Timestamp,
+    },
     Hedge,
 }
 
@@ -272,7 +282,10 @@ impl<M: Model> Worker<M> {
         let key = (controller, request.request_id);
         let (call_id, epoch) = (request.call_id, request.epoch);
         let rank = match request.priority() {
-            Priority::Committed => Rank::Committed,
+            Priority::Committed => request.slack_ms.map_or(Rank::Committed, |slack_ms| {
+                let due_at = self.now + Duration::from_millis(slack_ms.into()) + PREFETCH_TOLERANCE;
+                Rank::Prefetch { due_at }
+            }),
             Priority::Speculative => Rank::Speculative {
                 confidence: Reverse((request.confidence * f32::from(u16::MAX)) as u16),
             },
@@ -293,6 +306,7 @@ impl<M: Model> Worker<M> {
                 call_id,
                 epoch,
                 rank,
+                received_at: self.now,
                 started_at: None,
                 invalidated_at: None,
                 is_aborting: false,
@@ -330,14 +344,25 @@ impl<M: Model> Worker<M> {
     /// A fence removes its queued requests at once, so every request here is live.
     fn schedule_jobs(&mut self, now: Timestamp) {
         let slot_count = self.model.slot_count() as usize;
+        let rank_prefetch = |due_at| (Rank::Prefetch { due_at }, JobId(0));
+        while let Some((&(_, job_id), _)) = (self.queue)
+            .range(rank_prefetch(Timestamp::ZERO)..rank_prefetch(now))
+            .next()
+        {
+            self.promote_request(self.jobs[&job_id].key);
+        }
         while self.jobs.len() - self.queue.len() < slot_count {
-            let Some(((_, job_id), request)) = self.queue.pop_first() else {
+            let Some(((rank, job_id), mut request)) = self.queue.pop_first() else {
                 return;
             };
-            self.jobs
-                .get_mut(&job_id)
-                .expect("a queued request has a job")
-                .started_at = Some(now);
+            let job = (self.jobs.get_mut(&job_id)).expect("a queued request has a job");
+            job.started_at = Some(now);
+            if let Rank::Prefetch { .. } = rank {
+                // Its caller would lose the audio, which costs more than the wait for a slot.
+                job.rank = Rank::Committed;
+            }
+            let wait_ms = (now - job.received_at).as_millis() as u32;
+            request.slack_ms = (request.slack_ms).map(|slack_ms| slack_ms.saturating_sub(wait_ms));
             self.model.start_job(now, job_id, request);
         }
         self.preempt_jobs(now);

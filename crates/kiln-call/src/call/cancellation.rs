@@ -46,6 +46,7 @@ impl Call {
         if !self.may_cancel_audio(context) {
             self.playout.pause(context);
         }
+        context.metrics.discarded_frames += u64::from(self.playout.count_unplayed_reply_frames());
         self.playout.discard_clips();
         let missed_attempt =
             (self.attempt.take()).filter(|attempt| attempt.id.turn > self.history.last_step.turn);

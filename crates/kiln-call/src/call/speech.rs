@@ -2,7 +2,7 @@
 
 use kiln_protocol::record::{AttemptTiming, EpochCause, record::Kind};
 use kiln_protocol::worker::{AudioChunk, TtsRequest};
-use kiln_protocol::{FRAME_DURATION, Timestamp, hash_transcript};
+use kiln_protocol::{FRAME_BYTES, FRAME_DURATION, Timestamp, hash_transcript};
 
 use super::attempt::Attempt;
 use super::turn::OpenTurn;
@@ -17,8 +17,6 @@ use crate::{Context, PromptKind, RequestId, SynthesisMode};
 const LOOKAHEAD_FRAMES: u32 = to_frame_count(1_200);
 /// Each request holds its slot until its first audio, so later clauses are long.
 const MAX_CLAUSE_WORDS: u32 = 20;
-/// Shorter clauses waste less of a saturated `tts` on replies that are interrupted.
-const MAX_SATURATED_CLAUSE_WORDS: u32 = 10;
 
 /// A call in which more clauses than this have played invalid audio is transferred.
 const MAX_CLAUSE_RESTARTS: u32 = 5;
@@ -142,6 +140,7 @@ impl Call {
                 .first_audio_frame
                 .get_or_insert(self.line.frame_count);
         }
+        context.metrics.synthesized_frames += (chunk.audio.len() / FRAME_BYTES) as u64;
         let is_awaited = !is_running && (clip.start_index.is_some() || clip.get_audio().is_empty());
         if clip.handle_chunk(chunk, context).is_err() {
             self.raise_epoch(EpochCause::StageFailure, context.now, context);
@@ -266,15 +265,10 @@ impl Call {
             is_complete: Some(reply.id) != open_id,
             transcript_hash: self.history.transcript_hash,
         };
-        let max_words = if context.load.is_tts_saturated {
-            MAX_SATURATED_CLAUSE_WORDS
-        } else {
-            MAX_CLAUSE_WORDS
-        };
         text.cut_clause(
             &mut reply.requested_word_count,
             context.settings.first_clause_words,
-            max_words,
+            MAX_CLAUSE_WORDS,
         )
     }
 

@@ -182,6 +182,12 @@ impl Playout {
         unsent_counts.sum::<u32>() + self.count_lead_frames(now + SHORT_LEAD.max)
     }
 
+    /// Counts the frames of replies that have arrived and that the client has not played.
+    pub fn count_unplayed_reply_frames(&self) -> u32 {
+        let reply_clips = self.clips.iter().filter(|clip| clip.step_id.is_some());
+        (reply_clips.map(|clip| clip.count_frames_from(self.count_played_frames()))).sum()
+    }
+
     /// Counts the sent frames that are due after `time`.
     fn count_lead_frames(&self, time: Timestamp) -> u32 {
         (self.next_due - time).div_duration_f32(FRAME_DURATION) as u32

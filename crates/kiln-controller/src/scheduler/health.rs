@@ -29,7 +29,7 @@ impl Pool {
         let worker = &mut self.workers[index];
         let silence = now - std::mem::replace(&mut worker.last_heard_at, now);
         worker.expected_since = (worker.in_flight_count > 0).then_some(now);
-        (worker.is_overdue, worker.probed_at) = (false, None);
+        (worker.is_overdue, worker.is_silent, worker.probed_at) = (false, false, None);
         worker.is_link_late = round_trip > Some(MAX_LINK_DELAY);
         let heartbeat = Heartbeat {
             is_late: worker.is_link_late,
@@ -76,14 +76,17 @@ impl Pool {
         // Workers share links, and the idle local ones would get the requests that a late one loses.
         let is_zone_suspect =
             (self.workers.iter()).any(|(_, worker)| worker.is_local && worker.is_link_late);
-        let mut probed_indexes = Vec::new();
+        let (mut probed_indexes, mut silent_indexes) = (Vec::new(), Vec::new());
         for (index, worker) in &mut self.workers {
             if now - worker.last_heard_at > MAX_LOOP_SAMPLE_AGE {
                 worker.load.loop_utilization = None;
             }
-            worker.is_link_late |= worker
-                .probed_at
-                .is_some_and(|time| now - time > MAX_LINK_DELAY);
+            if !worker.is_silent
+                && (worker.probed_at).is_some_and(|time| now - time > MAX_LINK_DELAY)
+            {
+                worker.is_link_late = true;
+                silent_indexes.push(index);
+            }
             if worker.is_overdue {
                 continue;
             }
@@ -96,13 +99,20 @@ impl Pool {
                 IDLE_PROBE_INTERVAL
             };
             match worker.expected_since {
-                Some(since) if now - since >= probe_timeout => worker.is_overdue = true,
+                Some(since) if now - since >= probe_timeout => {
+                    worker.is_overdue = true;
+                    self.has_new_silence |= worker.probed_at.is_some();
+                }
                 None if now - worker.last_heard_at >= probe_interval => {
                     worker.expected_since = Some(now)
                 }
                 _ => continue,
             }
             probed_indexes.push(index);
+        }
+        for index in silent_indexes {
+            self.has_new_silence |= self.workers[index].is_overdue;
+            self.update_worker(index, |worker| worker.is_silent = true);
         }
         self.monitor.update_links(now);
         let indexes: Vec<usize> = self.workers.iter().map(|(index, _)| index).collect();
@@ -119,10 +129,26 @@ impl Pool {
             }
         }
         for index in probed_indexes {
-            self.get_batch(index, now).requests_load = true;
-            self.workers[index].probed_at.get_or_insert(now);
+            self.send_probe(index, now);
         }
         lost_indexes
+    }
+
+    fn send_probe(&mut self, index: usize, now: Timestamp) {
+        self.get_batch(index, now).requests_load = true;
+        self.workers[index].probed_at.get_or_insert(now);
+    }
+
+    /// Probes the workers that have not been heard since `heard_since`.
+    pub fn probe_quiet_workers(&mut self, heard_since: Timestamp, now: Timestamp) {
+        let indexes: Vec<usize> = (self.workers.iter())
+            .filter(|(_, worker)| worker.last_heard_at < heard_since && worker.probed_at.is_none())
+            .map(|(index, _)| index)
+            .collect();
+        for index in indexes {
+            self.workers[index].expected_since.get_or_insert(now);
+            self.send_probe(index, now);
+        }
     }
 
     /// Ranks the worker by the monitor's verdict. Returns its health if that has changed.

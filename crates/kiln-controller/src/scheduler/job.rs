@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::Scheduler;
 use super::failure_budget::{FailureBudget, FailureCause};
 use super::latency::Quantiles;
+use super::pool::MAX_PLAYOUT_GAP;
 use super::worker::Health;
 
 /// The low bits of a wire request id are the job's index.
@@ -164,7 +165,8 @@ fn compute_resend_delay(slow_latency: Option<Duration>) -> Duration {
 }
 
 impl Scheduler {
-    /// Starts a new job. In a busy pool, one with slack is deferred, which leaves the free slots to urgent jobs.
+    /// Starts a new job. In a busy pool, a clause that follows queued audio is deferred, which leaves
+    /// the free slots to the jobs for which a caller waits in silence.
     pub(super) fn submit_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &mut self.jobs[job_index];
         let pool = &mut self.pools[job.pool_index];
@@ -174,11 +176,12 @@ impl Scheduler {
             let start_at = now + job.budget.draw_delay(&mut self.rng);
             return self.schedule_job(job_index, start_at);
         }
-        // This leaves time for the request and a hedge.
-        let latest_start =
-            job.needed_at.unwrap_or(now) - compute_resend_delay(pool.latency.get_slow_latency());
-        if latest_start <= now
-            || pool.deferred_jobs.is_empty() && pool.is_below(self.settings.deferral_utilization)
+        let Some(needed_at) = job.request.slack_ms.and(job.needed_at) else {
+            return self.start_job(job_index, now);
+        };
+        let latest_start = needed_at + MAX_PLAYOUT_GAP;
+        if pool.deferred_jobs.is_empty()
+            && pool.can_start_deferred(latest_start, &self.settings, now)
         {
             return self.start_job(job_index, now);
         }
@@ -234,8 +237,8 @@ impl Scheduler {
             });
             self.pools[pool_index].waiting_jobs = job_indexes;
         }
-        while let Some(&(_, job_index)) = self.pools[pool_index].deferred_jobs.first()
-            && self.pools[pool_index].is_below(self.settings.deferral_utilization)
+        while let Some(&(latest_start, job_index)) = self.pools[pool_index].deferred_jobs.first()
+            && self.pools[pool_index].can_start_deferred(latest_start, &self.settings, now)
         {
             self.start_job(job_index, now);
         }
@@ -290,7 +293,10 @@ impl Scheduler {
         self.dispatch_count += 1;
         let wire_id = self.dispatch_count << JOB_INDEX_BITS | job_index as u64;
         let is_duplicate = !job.dispatches.is_empty();
-        let awaited_since = (job.stage != Stage::Asr && !job.is_background()).then_some(now);
+        // The wait in a full worker's queue says nothing about that worker or its model.
+        let will_queue = job.is_pure() && pool.workers[worker_index].is_full();
+        let awaited_since =
+            (job.stage != Stage::Asr && !job.is_background() && !will_queue).then_some(now);
         job.dispatches.push(Dispatch {
             worker_index,
             wire_id,
@@ -304,6 +310,7 @@ impl Scheduler {
                 .request
                 .slack_ms
                 .and(job.needed_at)
+                .filter(|needed_at| now < *needed_at + MAX_PLAYOUT_GAP)
                 .map(|needed_at| (needed_at - now).as_millis() as u32),
             ..job.request.clone()
         };
@@ -405,7 +412,7 @@ impl Scheduler {
             .is_some_and(|(quantiles, deadline)| quantiles.can_meet_deadline(deadline, now));
         let needs_second_hedge =
             quantiles.is_some_and(|quantiles| job.needs_second_hedge(quantiles));
-        if self.pools[pool_index].can_hedge(&self.settings)
+        if self.pools[pool_index].can_hedge(&self.settings, now)
             && self.dispatch_job(job_index, true, now)
         {
             let pool = &mut self.pools[pool_index];

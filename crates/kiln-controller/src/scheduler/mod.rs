@@ -38,6 +38,8 @@ use crate::settings::SchedulerSettings;
 const ASR_OPEN_DELAY: Duration = Duration::from_millis(1200);
 
 const PROMOTION_LINGER: Duration = Duration::from_secs(1);
+/// Bounds the probes that workers on pausing hosts cause.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A response for a call, under the call's own request id.
 ///
@@ -96,6 +98,7 @@ pub(crate) struct Scheduler {
     dispatch_count: u64,
     responses: VecDeque<StageResponse>,
     next_check_at: Timestamp,
+    next_sweep_at: Timestamp,
     next_flush_at: Timestamp,
 }
 
@@ -117,6 +120,7 @@ impl Scheduler {
             timers: BinaryHeap::new(),
             responses: VecDeque::new(),
             next_check_at: Timestamp::ZERO,
+            next_sweep_at: Timestamp::ZERO,
             next_flush_at: Timestamp::MAX,
         }
     }
@@ -356,6 +360,7 @@ impl Scheduler {
                 }
                 self.pools[pool_index].sample_utilization();
             }
+            self.probe_after_silence(probe_timeout, now);
             let pool_index = Stage::Asr as usize;
             for index in self.pools[pool_index].list_workers_to_evacuate() {
                 self.withdraw_dispatches(pool_index, index, FailureCause::Capacity, now);
@@ -381,6 +386,21 @@ impl Scheduler {
         }
         for pool_index in 0..self.pools.len() {
             self.dispatch_waiting_jobs(pool_index, now);
+        }
+    }
+
+    /// Workers of all stages fail together with their host or zone. So one silent worker has all the
+    /// idle ones probed, before they get the requests of the calls that such a fault moves here.
+    fn probe_after_silence(&mut self, probe_timeout: Duration, now: Timestamp) {
+        let mut has_new_silence = false;
+        for pool in &mut self.pools {
+            has_new_silence |= std::mem::take(&mut pool.has_new_silence);
+        }
+        if has_new_silence && now >= self.next_sweep_at {
+            self.next_sweep_at = now + MIN_SWEEP_INTERVAL;
+            for pool in &mut self.pools {
+                pool.probe_quiet_workers(now - probe_timeout, now);
+            }
         }
     }
 

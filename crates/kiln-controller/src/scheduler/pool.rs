@@ -22,6 +22,12 @@ const REPORT_UTILIZATION: f64 = 0.8;
 const RECENT_TIME_CONSTANT: Duration = Duration::from_millis(400);
 /// Bounds the delay that one worker can declare for its whole pool.
 const MAX_COMPUTE_TIME: Duration = Duration::from_secs(10);
+/// A deferred clause starts at any load once playout has waited this long for it, before a filler would play.
+pub(super) const MAX_PLAYOUT_GAP: Duration = Duration::from_millis(1000);
+/// Over this time before its latest start, the utilization at which a deferred clause starts rises
+/// by `DEFERRAL_RAMP`. So controllers that share workers serve the earliest deadlines without coordination.
+const DEFERRAL_RAMP_DURATION: Duration = Duration::from_millis(2200);
+const DEFERRAL_RAMP: f64 = 0.22;
 pub(super) const MAX_HEDGE_TOKENS: f64 = 20.0;
 
 #[derive(Default)]
@@ -70,6 +76,8 @@ pub(super) struct Pool {
     /// `(latest start, index)` of the jobs that wait for the load to fall.
     pub deferred_jobs: BTreeSet<(Timestamp, usize)>,
     pub latency: LatencyWindow,
+    /// A worker has left a probe unanswered for the probe timeout since the last check.
+    pub has_new_silence: bool,
     hedge_tokens: f64,
     /// Requests of all controllers at the last check, plus this controller's changes since.
     request_count: f64,
@@ -106,6 +114,7 @@ impl Pool {
             waiting_jobs: Vec::new(),
             deferred_jobs: BTreeSet::new(),
             latency: LatencyWindow::default(),
+            has_new_silence: false,
             hedge_tokens: 0.0,
             request_count: 0.0,
             slot_count: 0.0,
@@ -123,6 +132,17 @@ impl Pool {
     /// Returns whether the requests on the workers use less than `utilization` of the slots now.
     pub fn is_below(&self, utilization: f64) -> bool {
         self.request_count < self.slot_count * utilization
+    }
+
+    /// Returns whether the load allows a deferred job with `latest_start` to start.
+    pub fn can_start_deferred(
+        &self,
+        latest_start: Timestamp,
+        settings: &SchedulerSettings,
+        now: Timestamp,
+    ) -> bool {
+        let urgency = 1.0 - (latest_start - now).div_duration_f64(DEFERRAL_RAMP_DURATION);
+        self.is_below(settings.deferral_utilization + DEFERRAL_RAMP * urgency.max(0.0))
     }
 
     /// Applies `update` to a worker and ranks it again.
@@ -227,8 +247,11 @@ impl Pool {
         self.hedge_tokens = (self.hedge_tokens + count).min(MAX_HEDGE_TOKENS);
     }
 
-    pub fn can_hedge(&self, settings: &SchedulerSettings) -> bool {
+    pub fn can_hedge(&self, settings: &SchedulerSettings, now: Timestamp) -> bool {
+        let is_playout_waiting = (self.deferred_jobs.first())
+            .is_some_and(|(latest_start, _)| *latest_start <= now + MAX_PLAYOUT_GAP);
         self.hedge_tokens >= 1.0
+            && !is_playout_waiting
             && self.latency.compute_time.is_none()
             && self.is_below(settings.hedge_max_utilization)
     }

@@ -492,32 +492,57 @@ fn load_from_other_controllers_limits_speculation_until_a_probe_refreshes_the_re
     assert_eq!(fixture.scheduler.compute_load_hint(), Default::default());
 }
 
+fn start_later_clause(fixture: &mut Fixture, turn: u32, slack_ms: u32) {
+    let request = Request {
+        request_id: turn.into(),
+        turn,
+        slack_ms: Some(slack_ms),
+        kind: Some(request::Kind::Tts(Default::default())),
+        ..Default::default()
+    };
+    let urgency = Urgency::ResponseDue(fixture.now + Duration::from_millis(slack_ms.into()));
+    (fixture.scheduler).start_request(CALL_INDEX, request, urgency, fixture.now);
+}
+
 #[test]
-fn request_with_slack_waits_in_a_full_pool_until_a_slot_is_free_or_its_slack_ends() {
+fn later_clauses_wait_in_a_full_pool_and_start_by_deadline() {
     let mut fixture = Fixture::with_history(1);
     let running = [1, 2, 3].map(|request_id| fixture.dispatch_request(request_id));
-    for (request_id, slack_ms) in [(4, 1500), (5, 1000)] {
-        let request = Request {
-            request_id,
-            turn: request_id as u32,
-            kind: Some(request::Kind::Tts(Default::default())),
-            ..Default::default()
-        };
-        fixture.scheduler.start_request(
-            CALL_INDEX,
-            request,
-            Urgency::ResponseDue(fixture.now + Duration::from_millis(slack_ms)),
-            fixture.now,
-        );
-    }
+    start_later_clause(&mut fixture, 4, 1500);
+    start_later_clause(&mut fixture, 5, 1000);
     fixture.advance_time(100);
     assert!(fixture.requests.is_empty());
     fixture.send_response(&running[0], build_chunk(true));
     assert_eq!(fixture.take_request().request.turn, 5);
     fixture.advance_time(1100);
     assert!(fixture.requests.is_empty());
-    fixture.advance_time(100);
+    fixture.advance_time(200);
     assert_eq!(fixture.take_request().request.turn, 4);
+}
+
+#[test]
+fn first_clause_overtakes_a_late_one_until_the_gap_reaches_its_limit() {
+    let mut fixture = Fixture::with_history(1);
+    (1..=4).for_each(|request_id| _ = fixture.dispatch_request(request_id));
+    start_later_clause(&mut fixture, 5, 100);
+    fixture.advance_time(500);
+    assert_eq!(fixture.dispatch_request(6).request.turn, 0);
+    fixture.advance_time(590);
+    assert!(fixture.requests.is_empty());
+    fixture.advance_time(20);
+    let request = fixture.take_request().request;
+    assert_eq!((request.turn, request.slack_ms), (5, None));
+}
+
+#[test]
+fn full_worker_is_preferred_to_an_idle_one_that_froze_with_another() {
+    let mut fixture = Fixture::new(Stage::Tts, 4, SchedulerSettings::default());
+    fixture.advance_time(300);
+    fixture.paused_workers = vec![0, 2, REMOTE_WORKER];
+    assert_eq!(fixture.dispatch_request(0).worker, 0);
+    fixture.advance_time(460);
+    let workers = [1, 2, 3, 4, 5].map(|request_id| fixture.dispatch_request(request_id).worker);
+    assert_eq!(workers, [1; 5]);
 }
 
 #[test]

@@ -9,8 +9,8 @@ use crate::output::OutputQueue;
 /// The resolution of a rank.
 const RANK_SCALE: f64 = 1024.0;
 
-/// Exceeds the cost of any load that is not full.
-const AVOIDED_COST: f64 = 1000.0;
+/// Exceeds the cost of any load.
+const TIER_COST: f64 = 1000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Health {
@@ -46,6 +46,8 @@ pub(super) struct Worker {
     pub probed_at: Option<Timestamp>,
     /// The latest round trip was too long, or that of a probe already is.
     pub is_link_late: bool,
+    /// A probe is unanswered for longer than a healthy round trip. A queue is better than such a worker.
+    pub is_silent: bool,
     pub health: Health,
     /// From this `in_flight_count`, the worker counts as avoided. It is low after a fault.
     pub trusted_count: u32,
@@ -77,6 +79,7 @@ impl Worker {
             is_overdue: false,
             probed_at: None,
             is_link_late: false,
+            is_silent: false,
             health: Health::Healthy,
             trusted_count: u32::MAX,
             batch: ToWorker::default(),
@@ -113,7 +116,7 @@ impl Worker {
     /// Returns the share of the slots in use after `added_count` more requests, or infinity if the
     /// worker is remote or slow.
     fn compute_local_share(&self, added_count: u32) -> f64 {
-        if !self.is_local || self.is_avoided() {
+        if !self.is_local || self.is_avoided() || self.is_silent {
             return f64::INFINITY;
         }
         let local_controller_count = self.load.controller_count.div_ceil(ZONE_COUNT).max(1);
@@ -144,20 +147,25 @@ impl Worker {
         }
     }
 
-    fn is_full(&self) -> bool {
-        self.in_flight_count > 0
-            && self.in_flight_count.saturating_add(self.foreign_count) >= self.load.slot_count
+    pub fn is_full(&self) -> bool {
+        self.in_flight_count.saturating_add(self.foreign_count) >= self.load.slot_count
     }
 
-    /// This controller's requests count once per connected controller, because the others act on
-    /// the same reports and make the same choices.
+    /// While the worker has a free slot, this controller's requests count once per connected controller,
+    /// because the others act on the same reports and make the same choices. Full workers rank by their queues.
     fn compute_cost(&self) -> f64 {
         let own_count = f64::from(self.in_flight_count);
-        let foreign_count = self.get_fresh_foreign_count();
-        let slot_count = f64::from(self.load.slot_count);
-        (own_count * f64::from(self.load.controller_count.max(1)) + foreign_count) / slot_count
-            + AVOIDED_COST * f64::from(self.is_avoided())
-            + 2.0 * AVOIDED_COST * f64::from(self.is_full())
+        let (request_count, tier) = if self.is_full() {
+            (own_count + f64::from(self.foreign_count), 2.0)
+        } else {
+            let controller_count = f64::from(self.load.controller_count.max(1));
+            (
+                own_count * controller_count + self.get_fresh_foreign_count(),
+                0.0,
+            )
+        };
+        let tier = tier + f64::from(self.is_avoided()) + 4.0 * f64::from(self.is_silent);
+        request_count / f64::from(self.load.slot_count) + TIER_COST * tier
     }
 
     pub fn is_avoided(&self) -> bool {

@@ -79,6 +79,24 @@ fn queue_serves_committed_then_speculation_by_confidence_then_hedges() {
 }
 
 #[test]
+fn work_with_slack_yields_until_it_is_overdue_and_is_never_preempted() {
+    let build_prefetch = |request_id, slack_ms| Request {
+        slack_ms: Some(slack_ms),
+        ..build_ranked_request(request_id, Committed, 1.0)
+    };
+    let mut harness = create_harness(1);
+    harness.send_requests([build_prefetch(1, 2_000)]);
+    harness.send_requests([build_prefetch(2, 2_000), build_prefetch(3, 1_000)]);
+    harness.send_requests([build_prefetch(4, 0)]);
+    harness.send_requests([build_ranked_request(5, Speculative, 0.9)]);
+    harness.send_requests((6..10).map(|id| build_ranked_request(id, Committed, 1.0)));
+    let outcomes = collect_outcomes(&mut harness);
+    assert!(outcomes.iter().all(|(.., failure)| failure.is_none()));
+    let request_ids = Vec::from_iter(outcomes.iter().map(|(id, ..)| *id));
+    assert_eq!(request_ids, [1, 6, 7, 8, 9, 4, 5, 3, 2]);
+}
+
+#[test]
 fn committed_work_preempts_only_the_least_valuable_job() {
     let mut harness = create_harness(2);
     harness.send_requests([
