@@ -201,12 +201,12 @@ class Caller:
 
     def answer_confirmation(self, text: str) -> str:
         """Answer truthfully: the caller has one loss, on her own policy."""
-        statement = re.split(r"(?=you want|this pays)", text)[-1]
+        statement = re.split(r"(?=a new claim|you want|this pays)", text)[-1]
         policy = re.search(r"policy (?:ending )?([a-z ]+)[,.]", statement)
         if statement.startswith("you want to cancel"):
             decisions = (w.intent for w in reversed(self.call.words) if w.intent in DECISIONS)
             return "denial" if next(decisions, "approval") == "approval" else "cancellation"
-        if not (policy and statement.startswith(("you want", "this pays"))):
+        if not (policy and statement.startswith(("a new claim", "you want", "this pays"))):
             return "repetition"
         if not spell_digits(self.call.policy_number).endswith(policy[1]):
             return "repetition" if "ending" in policy[0] else "policy"

@@ -18,7 +18,7 @@ ANSWERS = {
     "policy number?": f"My policy number is {POLICY_WORDS}.",
     "Is that right?": "Yes, that is right.",
     "What happened?": "A pipe burst and flooded my kitchen.",
-    "anything else?": "I would like to settle the claim.",
+    "Anything else?": "I would like to settle the claim.",
     "approve?": "Yes, I approve.",
 }
 # Chromium's own fake device plays one file without waiting for the agent.

@@ -34,7 +34,7 @@ ANSWERS = {
     "What happened?": "A pipe burst and [pause 800ms] flooded [heard floated] my kitchen.",
     "seven seven five. Is that right?": "Yes, that's right.",
     "account ending two eight four. Is that right?": "That is correct.",
-    "anything else?": "Can I get a payout [heard layout] today [heard toady]?",
+    "Anything else?": "Can I get a payout [heard layout] today [heard toady]?",
     "approve?": "Yes, I approve [heard improve].",
     "key the amount.": "Four thousand three hundred pounds.",
 }

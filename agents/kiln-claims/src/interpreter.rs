@@ -5,8 +5,6 @@
 
 use std::ops::Range;
 
-use kiln_agent::spoken::find_digit_runs;
-
 use crate::api::NoteKind;
 use crate::language::Rule;
 pub use crate::language::Utterance;
@@ -185,22 +183,13 @@ impl Interpreter for GrammarInterpreter {
                     Topic::Loss => !utterance.matches(Rule::Preamble),
                     topic => topic == Topic::LossAgain,
                 };
-                (is_answer && has_content(utterance))
+                let padding_rules = [Rule::FunctionWord, Rule::DictationWord, Rule::SmallTalk];
+                (is_answer && utterance.count_unmatched_words(&padding_rules) > 0)
                     .then_some(Intent::Loss(0..utterance.words.len()))
             }));
         }
         intents
     }
-}
-
-/// Returns whether `utterance` has more than digits and courtesies.
-fn has_content(utterance: &Utterance) -> bool {
-    let mut is_matched =
-        utterance.mark_matches(&[Rule::FunctionWord, Rule::DictationWord, Rule::SmallTalk]);
-    for run in find_digit_runs(&utterance.words) {
-        is_matched[run.range].fill(true);
-    }
-    is_matched.contains(&false)
 }
 
 /// Returns a bit for each of [`CAUSE_RULES`] that matches in `range`.

@@ -32,16 +32,6 @@ async fn shipped_conversations_have_their_expected_outcomes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "conversations of known_issues.toml fail")]
-async fn known_issue_injuries_in_unusual_words_get_a_referral() {
-    let summary = run_suites([Suite::parse(include_str!("known_issues.toml")).unwrap()]).await;
-    assert!(
-        summary.failures.is_empty(),
-        "conversations of known_issues.toml fail: {summary}"
-    );
-}
-
-#[tokio::test]
 async fn evaluation_reports_disclosures_cancellations_and_extra_questions() {
     let suite = r#"
         [[group]]

@@ -15,7 +15,7 @@ pub enum Question {
     PolicyNumber,
     /// "... what happened?"
     Loss,
-    /// "You want a new claim for ... Is that right?"
+    /// "A new claim for ... Is that right?"
     ClaimConfirmation,
     /// "You want a separate claim for ... Is that right?"
     SeparateClaimConfirmation,
@@ -126,7 +126,7 @@ const QUESTIONS: [(&str, Question); 13] = [
     ("still there", Question::StillThere),
 ];
 const STATEMENT_STARTS: [(&str, Question); 5] = [
-    ("you want a new claim for", Question::ClaimConfirmation),
+    ("a new claim for", Question::ClaimConfirmation),
     (
         "you want a separate claim for",
         Question::SeparateClaimConfirmation,
@@ -144,19 +144,17 @@ const PAYOUT_STATEMENTS: [(&str, PayoutStatement); 3] = [
     ("can not confirm", PayoutStatement::Unknown),
 ];
 /// The fixed words of the confirmations. One that the line lost follows from the others.
-const FIXED_PHRASES: [&str; 12] = [
-    "you want a new claim for your own loss",
+const FIXED_PHRASES: [&str; 10] = [
+    "claim for your own loss",
     "you want a separate claim for your own loss",
     "this pays your own loss",
     "you want to cancel the payout for this claim",
     "you want us to call you on",
     "you already have a claim",
-    "not paid elsewhere on your policy",
-    "into account ending",
-    "into the account that we hold",
+    "not paid elsewhere your policy",
+    "the account that we hold",
     "is that right",
-    "on policy",
-    "policy ending",
+    "your policy ending",
 ];
 const EXISTING_CLAIM: &str = " you already have a claim ";
 
@@ -165,8 +163,8 @@ pub fn classify_reply(text: &str) -> HeardReply {
     let mut words = split_words(text);
     restore_fixed_words(&mut words);
     let text = format!(" {} ", words.join(" "));
-    // Every acknowledgement and filler contains "moment", and no other sentence does.
-    let acknowledgement_offset = text.rfind(" moment ");
+    // Every acknowledgement and filler contains "moment", and the announcement "paying".
+    let acknowledgement_offset = text.rfind(" moment ").max(text.rfind(" paying "));
     let question = find_last_phrase(&text, &QUESTIONS)
         .filter(|(offset, ..)| Some(*offset) > acknowledgement_offset);
     let is_call_ending =
@@ -233,8 +231,7 @@ fn restore_fixed_words(words: &mut [String]) {
                         .all(|other| other == *offset || window[other] == phrase[other])
                 })
             })?;
-            // The word before or after a number could be one of its digits.
-            (phrase.len() > 2 || offset == 0).then_some((phrase.len(), phrase[offset]))
+            Some((phrase.len(), phrase[offset]))
         };
         let candidates = BTreeSet::from_iter(FIXED_PHRASES.iter().filter_map(find_word));
         let mut longest = candidates.into_iter().rev();
@@ -261,18 +258,18 @@ fn parse_statement(question: Question, preface: &str, body: &str) -> Option<Stat
         Question::ContactConfirmation => statement.contact_number = parse_digits(body)?,
         Question::CancellationConfirmation => {}
         Question::PayoutConfirmation => {
-            statement.account_digits = match take_suffix(" into ")? {
-                "the account that we hold" => String::new(),
-                account => parse_digits(account.strip_prefix("account ending ")?)?,
+            statement.account_digits = match take_suffix(" account ending ") {
+                Some(digits) => parse_digits(digits)?,
+                None => take_suffix(" the account that we hold")?.into(),
             };
             statement.policy_digits =
-                parse_digits(take_suffix(" on your policy ")?.trim_start_matches("ending "))?;
+                parse_digits(take_suffix(" your policy ")?.trim_start_matches("ending "))?;
             (statement.is_own_policy, statement.is_unpaid) =
                 (true, take_suffix(" not paid elsewhere").is_some());
         }
         _ => {
             statement.policy_digits =
-                parse_digits(take_suffix(" on policy ")?.trim_start_matches("ending "))?
+                parse_digits(take_suffix(" policy ")?.trim_start_matches("ending "))?
         }
     }
     let own_loss = rest.strip_prefix(" your own loss");
@@ -326,16 +323,16 @@ mod tests {
     #[test]
     fn lost_word_that_tells_two_statements_apart_is_not_guessed() {
         let reply = classify_reply(
-            "You want a <unk> claim for your own loss, a fire, on policy ending eight four two. Is that right?",
+            "A <unk> claim for your own loss, a fire, policy ending eight four two. Is that right?",
         );
         assert_eq!(reply.question, Some(Question::UnknownConfirmation));
         assert_eq!(reply.statement, None);
     }
 
     #[test]
-    fn statement_survives_one_lost_word_unless_that_is_a_digit() {
-        let text = "This pays your own loss, a pipe burst, not paid elsewhere, on your policy ending seven seven five, \
-            into account ending two eight four. Is that right?";
+    fn statement_survives_one_lost_word_unless_that_is_a_digit_or_names_the_account() {
+        let text = "This pays your own loss, a pipe burst, not paid elsewhere. Your policy ending seven seven five, \
+            account ending two eight four. Is that right?";
         let expected = classify_reply(text).statement.unwrap();
         assert_eq!(
             (&*expected.policy_digits, &*expected.account_digits),
@@ -349,8 +346,8 @@ mod tests {
                 loss: expected.loss.clone(),
                 ..statement
             });
-            let is_needed =
-                parse_digits(lost_word.trim_end_matches([',', '.'])).is_some() || index == 14;
+            let is_needed = parse_digits(lost_word.trim_end_matches([',', '.'])).is_some()
+                || (17..19).contains(&index);
             assert_eq!(
                 statement,
                 (!is_needed).then(|| expected.clone()),

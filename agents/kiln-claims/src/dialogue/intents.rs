@@ -4,10 +4,10 @@ use kiln_agent::Ending;
 
 use super::Step;
 use super::notes::append_text;
-use super::state::{Confirmation, Interruption, KnownClaim, Payout, Phase, Request};
+use super::state::{Confirmation, Interruption, KnownClaim, Notice, Payout, Phase, Request};
 use crate::api::{NoteKind, Operation};
 use crate::interpreter::{Context, Intent, Topic};
-use crate::language::{Text, Utterance};
+use crate::language::{Rule, Text, Utterance};
 
 impl Step<'_> {
     pub(super) fn interpret_turn(&self, utterance: &Utterance) -> Vec<Intent> {
@@ -40,6 +40,7 @@ impl Step<'_> {
 
     /// Queues what `intents` ask for. `text` is the turn without its card numbers.
     pub(super) fn apply_intents(&mut self, intents: &[Intent], utterance: &Utterance, text: &str) {
+        self.add_safety_advice(intents, utterance);
         // The other intents apply to the claim that the turn names, and follow a loss that it retracts.
         for intent in intents {
             match *intent {
@@ -75,6 +76,16 @@ impl Step<'_> {
         if intents.contains(&Intent::Transfer) && !intents.contains(&Intent::TransferRefusal) {
             self.drop_requests();
             self.state.add_request(Request::Transfer);
+        }
+    }
+
+    /// Gives the advice unless the turn's words are known not to describe an injury. A request may have one unknown word.
+    fn add_safety_advice(&mut self, intents: &[Intent], utterance: &Utterance) {
+        let has_request = (intents.iter()).any(|intent| !matches!(intent, Intent::Loss(_)));
+        if utterance.count_unmatched_words(&[Rule::SafeWord]) > usize::from(has_request)
+            && !intents.contains(&Intent::Emergency)
+        {
+            self.add_notice(Notice::Text(Text::SafetyAdvice));
         }
     }
 

@@ -202,7 +202,6 @@ impl Step<'_> {
         if !claim.is_existing {
             claim.description = description;
             self.add_notice(Notice::Text(Text::ClaimOpened));
-            self.output.remark = self.state.requests.is_empty().then_some(Text::Options);
         } else {
             // The caller has not heard of this claim, so she must say whether her loss is another.
             if !description.is_empty() {

@@ -13,6 +13,8 @@ use crate::language::{Rule, Text, Utterance};
 const MAX_TRANSFER_KEY_COUNT: usize = 5;
 /// In a shorter turn, any missing word is likely to change the meaning.
 const MIN_FRAGMENT_WORD_COUNT: usize = 4;
+/// After this many details, the agent lists the other requests that it serves.
+const DETAIL_COUNT_PER_OPTIONS: u8 = 4;
 
 impl Step<'_> {
     pub(super) fn apply_words(&mut self) {
@@ -312,7 +314,13 @@ impl Step<'_> {
             _ if state.get_claim().is_some_and(KnownClaim::is_cancellable) => {
                 self.output.remark = Some(Text::DetailOnlyNoted)
             }
-            _ => self.output.remark = Some(Text::DetailNoted),
+            _ => {
+                state.counts.detail = (state.counts.detail + 1) % DETAIL_COUNT_PER_OPTIONS;
+                self.output.remark = Some(match state.counts.detail {
+                    0 => Text::DetailNotedWithOptions,
+                    _ => Text::DetailNoted,
+                });
+            }
         }
     }
 }

@@ -42,13 +42,13 @@ define_keys! {
     ClaimRequest FirstClaim SecondClaim ThirdClaim LastClaim OtherClaim ClaimMention FollowUp
     Status Timing Cover Payout Refusal OfferRefusal ApprovalMention Dispute OfferDispute BankChange OtherHolder ClaimWithdrawal
     OtherPolicy OtherService NoteRequest Question Transfer TransferRefusal Goodbye Repeat Wait
-    Identity Recording Emergency
+    Identity Recording Emergency SafeWord
 }
 
 define_keys! {
     /// A template.
     Text:
-    DigitNames ListSeparator UnknownWord Introduction EmergencyNumber Referral Acknowledgement Pause
+    DigitNames ListSeparator UnknownWord Introduction EmergencyNumber SafetyAdvice Referral Acknowledgement Pause
     Transfer Goodbye
     PolicyQuestion PartialPolicyQuestion PartialNumberQuestion CodeQuestion LossQuestion
     RepeatQuestion IdleQuestion
@@ -58,7 +58,7 @@ define_keys! {
     StatusUnderReview StatusDeclined Cover Paid NotPaid PaymentPending PaymentUnconfirmed
     AlreadyRequested ClaimNotOpened ContactChanged ContactUnchanged PayoutNotCancelled
     NothingChanged NoClaim LineFault
-    Thanks Options DetailNoted DetailOnlyNoted VoiceHint FragmentNoted QuestionNoted RequestDeferred LossDeferred AnswerHint KeypadHint
+    Thanks DetailNoted DetailNotedWithOptions DetailOnlyNoted VoiceHint FragmentNoted QuestionNoted RequestDeferred LossDeferred AnswerHint KeypadHint
     PolicyHint Listening Unintelligible InvalidPolicyNumber InvalidContactNumber CodeRejected
     Identity OtherService NeedsPerson Stalled SystemSlow SystemFailed
     OfferInstruction OfferTerms OfferAnnouncement OfferCancelled EarlierOfferCancelled

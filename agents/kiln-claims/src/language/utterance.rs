@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kiln_agent::pattern::{Input, MAX_WORD_COUNT, Pattern};
-use kiln_agent::spoken::append_words;
+use kiln_agent::spoken::{append_words, find_digit_runs};
 use kiln_protocol::UNKNOWN_WORD;
 
 use super::{Language, Rule};
@@ -91,6 +91,15 @@ impl<'a> Utterance<'a> {
             is_matched[range].fill(true);
         }
         is_matched
+    }
+
+    /// Counts the recognized words that are neither digits nor inside a match of `rules`.
+    pub(crate) fn count_unmatched_words(&self, rules: &[Rule]) -> usize {
+        let mut is_matched = self.mark_matches(rules);
+        for run in find_digit_runs(&self.words) {
+            is_matched[run.range].fill(true);
+        }
+        is_matched.iter().filter(|is_matched| !**is_matched).count()
     }
 
     /// Returns the transcript's text for the words in `range`, and any hesitations between them.

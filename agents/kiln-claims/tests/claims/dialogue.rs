@@ -254,7 +254,7 @@ fn long_turn_is_searched_whole_and_quoted_briefly() {
     let call = Conversation::new().play_turns(&[POLICY_WORDS, &text[1000..], "yes"]);
     assert!(call.join_notes().contains("and that was that"));
     let call = Conversation::new().play_turns(&[POLICY_WORDS, &text[text.len() - 1400..]]);
-    call.assert_reply_contains("your own loss, a pipe burst, on policy");
+    call.assert_reply_contains("your own loss, a pipe burst, policy");
 }
 
 fn say_with_short_gap(call: &mut Conversation, text: &str) -> Option<Question> {

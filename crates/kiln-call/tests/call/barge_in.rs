@@ -7,13 +7,15 @@ use crate::host::stages::get_prompt_text;
 use crate::session::Session;
 use crate::worker_faults::remove_speech_verdicts;
 
+const LONG_REPLY_TURN: &str = "are you a robot";
+
 #[test]
 fn reply_completes_in_order_after_a_cough_or_backchannel() {
-    let expected = Session::start_with_open_claim().take_turn("the floor is ruined");
+    let expected = Session::start_with_open_claim().take_turn(LONG_REPLY_TURN);
     for offset_ms in (0..900).step_by(20).chain((900..5_000).step_by(260)) {
         for backchannel in [None, Some("mm-hmm"), Some("mm-hmm/home")] {
             let mut session = Session::start_with_open_claim();
-            session.say_sentence("the floor is ruined");
+            session.say_sentence(LONG_REPLY_TURN);
             let start = session.get_time();
             session.send_silence(offset_ms);
             match backchannel {
@@ -34,9 +36,9 @@ fn reply_completes_in_order_after_a_cough_or_backchannel() {
 
 #[test]
 fn reply_resumes_when_the_final_transcript_retracts_a_barge_in() {
-    let expected = Session::start_with_open_claim().take_turn("the floor is ruined");
+    let expected = Session::start_with_open_claim().take_turn(LONG_REPLY_TURN);
     let mut session = Session::start_with_open_claim();
-    session.say_sentence("the floor is ruined");
+    session.say_sentence(LONG_REPLY_TURN);
     let start = session.get_time();
     session.send_silence(2_500);
     session.say_words("mm-hmm/my mm-hmm/home", 0.9, WordKind::Backchannel);
@@ -49,7 +51,7 @@ fn reply_resumes_when_the_final_transcript_retracts_a_barge_in() {
 #[test]
 fn lone_word_over_a_reply_begins_the_next_transcript() {
     let mut session = Session::start_with_open_claim();
-    session.say_sentence("the floor is ruined");
+    session.say_sentence(LONG_REPLY_TURN);
     session.send_silence(2_500);
     session.say_words("right", 0.01, WordKind::Speech);
     session.send_silence(800);
@@ -65,7 +67,7 @@ fn lone_word_over_a_reply_begins_the_next_transcript() {
 fn history_holds_exactly_the_words_that_were_heard() {
     for offset_ms in (1_100..4_600).step_by(60) {
         let mut session = Session::start_with_open_claim();
-        session.say_sentence("the floor is ruined");
+        session.say_sentence(LONG_REPLY_TURN);
         let start = session.get_time();
         session.wait_for_agent();
         session.send_silence(offset_ms);

@@ -52,7 +52,7 @@ fn words_over_the_goodbye_keep_the_call_open() {
     let mut session = Session::start_with_open_claim();
     session.say_sentence("goodbye");
     session.send_silence(3_000);
-    assert_contains(&session.take_turn("the floor is ruined"), "anything else?");
+    assert_contains(&session.take_turn("the floor is ruined"), "Anything else?");
     assert_eq!(session.host.end_requests, []);
     session.finish_call();
 }
@@ -113,7 +113,7 @@ fn failed_transfer_is_announced_and_the_call_continues() {
             session.listen_to_reply(),
             get_prompt_text(PromptKind::TransferFailed)
         );
-        assert_contains(&session.take_turn("the floor is ruined"), "anything else?");
+        assert_contains(&session.take_turn("the floor is ruined"), "Anything else?");
         assert_eq!(session.host.end_requests, []);
         session.finish_call();
     }

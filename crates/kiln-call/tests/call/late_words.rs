@@ -48,7 +48,7 @@ fn late_word_is_requested_once_across_a_takeover_at_any_time() {
         session.send_silence(4_400);
         let text = session.get_heard_text(start);
         assert_eq!(text.matches("again?").count(), 1, "{delay_ms} ms: {text}");
-        assert_contains(&session.take_turn("the floor is ruined"), "anything else?");
+        assert_contains(&session.take_turn("the floor is ruined"), "Anything else?");
     }
 }
 
@@ -58,7 +58,7 @@ fn turn_that_precedes_or_interrupts_the_request_is_asked_again() {
         let mut session = start_with_late_word();
         session.send_silence(delay_ms);
         assert_contains(&session.take_turn("the floor is ruined"), "again");
-        assert_contains(&session.take_turn("the floor is ruined"), "anything else?");
+        assert_contains(&session.take_turn("the floor is ruined"), "Anything else?");
     }
 }
 
@@ -134,7 +134,7 @@ fn hang_up_waits_for_late_words_and_their_repetition() {
     for is_repeated in [false, true] {
         let mut session = Session::start_with_open_claim();
         session.say_sentence("that is all goodbye");
-        session.wait_for_words("care of");
+        session.wait_for_words("and take");
         let position = session.host.call.get_frame_count();
         session.inject_fault(is_final_transcript, 1, Delivery::Delay(2_000));
         append_late_word(&mut session, position, 0..18);
@@ -142,7 +142,7 @@ fn hang_up_waits_for_late_words_and_their_repetition() {
         session.send_silence(2_000);
         assert_eq!(session.host.end_requests, []);
         if is_repeated {
-            assert_contains(&session.take_turn("the ceiling is wet"), "anything else?");
+            assert_contains(&session.take_turn("the ceiling is wet"), "Anything else?");
         }
         session.send_silence(session.host.context.settings.reprompt_delay_ms - 1_000);
         assert_eq!(session.host.end_requests.is_empty(), is_repeated);

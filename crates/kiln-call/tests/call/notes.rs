@@ -12,7 +12,7 @@ const DETAILS: [&str; 2] = ["we were asleep upstairs", "the plumber came at noon
 fn start_with_details() -> Session {
     let mut session = Session::start_with_open_claim();
     for detail in DETAILS {
-        assert_contains(&session.take_turn(detail), "adding those details");
+        assert_contains(&session.take_turn(detail), "adding that");
     }
     session
 }
@@ -73,7 +73,7 @@ fn last_words_are_noted_once_whenever_the_caller_hangs_up() {
     };
     let start_after_payment = || {
         let mut session = Session::start_at_approval();
-        session.wait_for_words("anything else?");
+        session.wait_for_words("Anything else?");
         session
     };
     for (start_session, text) in [

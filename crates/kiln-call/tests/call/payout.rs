@@ -169,7 +169,7 @@ fn objection_stops_the_payout_only_within_the_hold() {
 #[test]
 fn withdrawal_after_the_outcome_is_answered_and_noted() {
     let mut session = Session::start_at_approval();
-    session.wait_for_words("anything else?");
+    session.wait_for_words("Anything else?");
     let reply = session.take_turn("wait not that account");
     assert_contains(&reply, "had already been requested");
     assert_contains(&reply, "transferring you");

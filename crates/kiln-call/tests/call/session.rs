@@ -102,7 +102,7 @@ impl Session {
         let mut session = Self::start_after_greeting();
         session.take_turn(POLICY_NUMBER);
         let reply = session.take_confirmed_turn("my kitchen flooded last night");
-        assert_contains(&reply, "anything else?");
+        assert_contains(&reply, "Anything else?");
         session
     }
 

@@ -116,7 +116,7 @@ fn late_reply_gets_a_filler_and_then_plays() {
             get_prompt_text(PromptKind::Filler)
         );
         session.inject_fault(is_target, 0, Delivery::Fail);
-        assert_contains(&session.listen_to_reply(), "anything else?");
+        assert_contains(&session.listen_to_reply(), "Anything else?");
         session.finish_call();
     }
 }
@@ -159,6 +159,6 @@ fn turn_ends_without_a_score() {
     );
     session.say_sentence("the floor is ruined");
     assert!((700..2_200).contains(&session.wait_for_agent()));
-    assert_contains(&session.listen_to_reply(), "anything else?");
+    assert_contains(&session.listen_to_reply(), "Anything else?");
     session.finish_call();
 }

@@ -257,16 +257,16 @@ fn greeting_waits_until_the_new_owner_has_the_prompts() {
 fn known_issue_words_that_played_in_a_log_outage_are_not_repeated() {
     let mut session = Session::start_with_open_claim();
     let start = session.get_time();
-    session.say_sentence("the floor is ruined");
-    session.wait_for_words("Thank you,");
+    session.say_sentence("are you a robot");
+    session.wait_for_words("I am an");
     session.host.sync_delay = Duration::from_secs(60);
-    session.wait_for_words("those details");
+    session.wait_for_words("of Kinross");
     session.host.sync_delay = Duration::from_millis(10);
     session.host.take_over(false, false);
     session.wait_for_words("else?");
     let text = session.get_heard_text(start);
     assert_eq!(
-        text.matches("those details").count(),
+        text.matches("of Kinross").count(),
         1,
         "heard words were played again"
     );

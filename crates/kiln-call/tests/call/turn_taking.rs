@@ -77,7 +77,7 @@ fn low_score_aborts_the_speculative_attempt() {
     session.say_words("the floor is ruined", 0.002, WordKind::Speech);
     session.send_silence(400);
     assert_eq!(count_aborts(&session), abort_count + 1);
-    assert_contains(&session.listen_to_reply(), "anything else?");
+    assert_contains(&session.listen_to_reply(), "Anything else?");
     session.finish_call();
 }
 
@@ -152,7 +152,7 @@ fn load_hint_stops_speculation() {
     session.host.context.load.is_tts_saturated = true;
     assert_contains(
         &session.take_turn("the floor is ruined/goodbye"),
-        "anything else?",
+        "Anything else?",
     );
     assert_eq!(session.host.context.metrics.speculation_misses, 0);
 }

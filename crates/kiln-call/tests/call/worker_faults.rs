@@ -64,7 +64,7 @@ fn clause_whose_audio_contradicts_its_marks_plays_again_in_full() {
             rewrite_chunks(&mut session, request_index..request_index + 1, fault);
             session.say_sentence("the floor is ruined");
             let (start, record_count) = (session.get_time(), session.host.records.len());
-            session.wait_for_words("anything else?");
+            session.wait_for_words("Anything else?");
             session.send_silence(4_000);
             assert!(
                 session.host.context.metrics.stage_failures > 0,
@@ -201,7 +201,7 @@ fn recognizer_score_decides_the_wait_only_without_a_detector_score() {
             _ => {}
         });
         session.say_sentence("the floor is ruined");
-        session.wait_for_words("anything else?");
+        session.wait_for_words("Anything else?");
         let mut waits = session.iter_records().filter_map(|kind| match kind {
             record::Kind::StepCommitted(step) => step.wait,
             _ => None,

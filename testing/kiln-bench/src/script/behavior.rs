@@ -165,8 +165,8 @@ impl Behavior for ScriptBehavior {
 mod tests {
     use super::*;
 
-    const CLAIM: &str = "You want a new claim for your own loss, a leak, on policy four eight two one nine three zero seven seven five. Is that right?";
-    const PAYOUT: &str = "This pays your own loss, a leak, not paid elsewhere, on your policy ending seven seven five, into account ending two eight four. Is that right?";
+    const CLAIM: &str = "A new claim for your own loss, a leak, policy four eight two one nine three zero seven seven five. Is that right?";
+    const PAYOUT: &str = "This pays your own loss, a leak, not paid elsewhere. Your policy ending seven seven five, account ending two eight four. Is that right?";
     const AMOUNT: &str = "Our offer is 4300 pounds. To approve, say or key the amount.";
     const APPROVAL_TURN: &str = "[[turn]]\nsay = 'Yes, I approve.'";
     const DENIAL_TURN: &str = "[[turn]]\nis_confirmation = true\nsay = 'Not quite.'\n";
