@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_liveness::{CpuLimit, CpuPlan, Load, LoopSample, MachineSample};
+use kiln_liveness::{CpuBudget, CpuPlan, Load, LoopSample, MachineSample};
 use kiln_protocol::Timestamp;
 
 use crate::Settings;
@@ -12,21 +12,12 @@ const CPU_PLAN: CpuPlan = CpuPlan {
     run_share: 0.7,
     pass_duration: Duration::from_millis(5),
     core_utilization: 0.7,
-    // The refusals that start once the gateway is full.
-    reserved_core_count: 0.015,
 };
-/// A measured limit appears at a load of 0.5. By this load, equally busy gateways all have one.
+/// Below this measured load, a slower machine is no reason to pass a call on.
 const MIN_MEASURED_LOAD: f64 = 0.6;
-/// A gateway that has recently been half busy lets only this share of its calls ring. It cannot
-/// refuse them later, and their load would appear all at once.
-const MAX_RINGING_SHARE: f64 = 0.05;
-/// That and a busy loop refuse nothing below this number of calls.
-const MIN_LOADED_CALL_COUNT: usize = 100;
 
 pub(crate) struct Admission {
-    pub cpu: CpuLimit,
-    /// The calls that had media at the last sample.
-    active_call_count: usize,
+    pub cpu: CpuBudget,
     configured_limit: u32,
     max_calls_per_second: u32,
     rate_window_start: Timestamp,
@@ -36,8 +27,7 @@ pub(crate) struct Admission {
 impl Admission {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            cpu: CpuLimit::new(CPU_PLAN),
-            active_call_count: 0,
+            cpu: CpuBudget::new(CPU_PLAN),
             configured_limit: settings.max_calls as u32,
             max_calls_per_second: settings.max_calls_per_second,
             rate_window_start: Timestamp::ZERO,
@@ -52,16 +42,7 @@ impl Admission {
         event_loop: LoopSample,
         machine: Option<MachineSample>,
     ) {
-        self.active_call_count = call_count;
         self.cpu.record_sample(call_count, event_loop, machine);
-    }
-
-    /// Returns whether another call could overload the gateway before its limit has followed.
-    pub fn is_growing_too_fast(&self, call_count: usize) -> bool {
-        let has_many_ringing =
-            call_count as f64 > self.active_call_count as f64 * (1.0 + MAX_RINGING_SHARE);
-        call_count >= MIN_LOADED_CALL_COUNT
-            && (self.cpu.is_last_sample_busy() || has_many_ringing && !self.cpu.has_been_quiet())
     }
 
     pub fn compute_load(&self, call_count: usize) -> Load {
@@ -79,16 +60,11 @@ impl Admission {
         configured_load.max(measured_load * f64::from(measured_load >= MIN_MEASURED_LOAD))
     }
 
-    /// Returns the load by which controllers move calls. A move interrupts its call, so a busy
-    /// gateway shows no headroom, and only a saturated one shows an excess.
+    /// Returns the load by which controllers move calls. A move interrupts its call, so only a
+    /// gateway that cannot serve its calls shows an excess.
     pub fn report_load(&self, call_count: usize) -> Load {
         let mut load = self.compute_load(call_count);
-        if self.cpu.is_loop_busy() {
-            load.limit = load.limit.min(load.call_count);
-        }
-        if !self.cpu.is_loop_saturated() {
-            load.limit = load.limit.max(load.call_count);
-        }
+        load.limit = load.limit.max(load.call_count.min(self.cpu.get_capacity()));
         load
     }
 
@@ -129,41 +105,28 @@ mod tests {
     }
 
     #[test]
-    fn calls_move_only_from_a_saturated_gateway_and_to_one_that_is_not_busy() {
+    fn calls_move_only_from_a_gateway_that_cannot_serve_them() {
         let mut admission = Admission::new(&Settings::default());
-        for (sample_count, utilization, call_count, expected_limit) in [
-            (1, 0.2, 500, 10_000),
-            (1, 1.0, 500, 500),
-            (7, 1.0, 500, 500),
-            (4, 1.0, 500, 350),
-            (12, 1.0, 50, 50),
-            (1, 0.2, 500, 500),
+        let starved_sample = LoopSample {
+            pass_duration: Duration::from_millis(100),
+            ..build_loop_sample(0.2)
+        };
+        for (sample_count, sample, expected_limit) in [
+            (200, build_loop_sample(0.8), 500),
+            (1, starved_sample, 500),
+            (4, starved_sample, 125),
         ] {
-            let sample = build_loop_sample(utilization);
-            (0..sample_count).for_each(|_| admission.cpu.record_sample(call_count, sample, None));
-            assert!(
-                admission
-                    .report_load(call_count)
-                    .limit
-                    .abs_diff(expected_limit)
-                    <= 1,
-                "expected_limit {expected_limit}"
-            );
+            (0..sample_count).for_each(|_| admission.record_sample(500, sample, None));
+            let limit = admission.report_load(500).limit;
+            assert!(limit.abs_diff(expected_limit) <= 1, "limit {limit}");
         }
     }
 
     #[test]
-    fn surge_rings_only_at_a_gateway_that_has_been_quiet() {
+    fn surge_rings_only_up_to_the_measured_limit() {
         let mut admission = Admission::new(&Settings::default());
-        for (utilization, call_count, expected) in [
-            (0.3, 400, false),
-            (1.0, 200, true),
-            (0.3, 205, false),
-            (0.3, 220, true),
-        ] {
-            admission.record_sample(200, build_loop_sample(utilization), None);
-            assert_eq!(admission.is_growing_too_fast(call_count), expected);
-        }
+        (0..12).for_each(|_| admission.record_sample(200, build_loop_sample(0.3), None));
+        assert!((466..=620).contains(&admission.compute_load(200).limit));
     }
 
     #[test]

@@ -396,7 +396,6 @@ impl Gateway {
     fn has_room(&self) -> bool {
         self.drain_deadline.is_none()
             && !self.is_slow()
-            && !self.admission.is_growing_too_fast(self.calls.len())
             && self
                 .admission
                 .compute_load(self.calls.len())

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 
-use crate::capacity::SAMPLE_COUNT;
 use crate::{
     DelayMeter, ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT, compute_batch_utilization,
 };
@@ -22,11 +21,18 @@ const MIN_AVAILABLE_SHARE: f64 = 0.2;
 const MAX_MIN_LIMIT_COUNT: u32 = 3;
 /// With fewer calls, even a node's own CPU time is mostly the fixed cost of its passes.
 const MIN_THREAD_LIMIT: u32 = 16;
-/// Above these values of [`LoopSample::utilization`], moving calls to a loop or leaving them there harms them.
-const BUSY_UTILIZATION: f64 = 0.7;
+/// Above this [`LoopSample::utilization`], a loop has no time for background work.
 const SATURATED_UTILIZATION: f64 = 0.85;
-/// Below this, a loop can absorb a surge of calls.
-const QUIET_UTILIZATION: f64 = 0.5;
+/// A longer pass is a pause of the host, unless most passes are as long. The input then waits in a standing queue.
+const STANDING_PASS_DURATION: Duration = Duration::from_millis(30);
+/// A queue that has stood this long proves a shortage. Its first sample does not count, as it may be one pause.
+const SHORTAGE_DURATION: Duration = Duration::from_secs(1);
+/// A loop that gets this share of its calls' earlier CPU time may only be catching up, in larger and cheaper batches.
+const CATCH_UP_SHARE: f64 = 0.75;
+/// If its queue still stands after this time, calls have become dearer. Their cost doubles in each further such time.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
+/// The weight of one sample in a call's cost.
+const COST_WEIGHT: f64 = 1.0 / 32.0;
 
 /// An event loop's load since the previous sample.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,14 +41,17 @@ pub struct LoopSample {
     pub utilization: f64,
     /// The share of wall time on a core.
     pub run_share: f64,
-    /// The mean duration of a pass, including the lateness of its wake-up.
+    /// The median duration of a pass, including the lateness of its wake-up.
     pub pass_duration: Duration,
+    /// The mean duration without the host's pauses, each pass weighted by its length.
+    pub mean_pass_duration: Duration,
 }
 
 impl LoopSample {
-    /// Returns the utilization that the duration of the passes implies, whatever keeps the loop from a core.
+    /// Returns the utilization that the passes imply for a loop that mostly waits for input or a core.
     pub fn compute_pass_utilization(self) -> f64 {
-        compute_batch_utilization(self.pass_duration, FIXED_PASS_DURATION)
+        let pass_duration = self.mean_pass_duration.max(self.pass_duration);
+        compute_batch_utilization(pass_duration, FIXED_PASS_DURATION)
     }
 
     /// Returns whether the loop had almost no time to spare.
@@ -113,40 +122,24 @@ pub struct CpuPlan {
     pub pass_duration: Duration,
     /// The share that the role's nodes on one machine use of the CPU time that they could get.
     pub core_utilization: f64,
-    /// The least CPU time that is counted for the node's other threads.
-    pub reserved_core_count: f64,
 }
 
-/// The calls that fit on a node's cores, or in its quota.
-#[derive(Clone, Debug)]
-struct CoreLimit {
-    estimator: LimitEstimator,
-    min_limit: u32,
+/// The use of a node's cores, or of its quota.
+#[derive(Clone, Debug, Default)]
+struct CoreUsage {
     /// The load beside the role when calls were last too few to cause it, or the lowest since.
     foreign_core_count: f64,
     other_role_share: f64,
 }
 
-impl CoreLimit {
-    fn new() -> Self {
-        Self {
-            estimator: Default::default(),
-            min_limit: MIN_NODE_LIMIT,
-            foreign_core_count: 0.0,
-            other_role_share: 0.0,
-        }
-    }
-
-    fn measure_core_saturation(
+impl CoreUsage {
+    fn measure_saturation(
         &mut self,
         plan: CpuPlan,
         call_count: usize,
-        event_loop: LoopSample,
         pass_saturation: f64,
         sample: MachineSample,
     ) -> f64 {
-        self.min_limit = (MAX_MIN_LIMIT_COUNT * MIN_NODE_LIMIT)
-            .div_ceil(sample.node_count.max(MAX_MIN_LIMIT_COUNT));
         let role_count = sample.count_role_cores();
         let other_count = sample.count_busy_cores() - role_count;
         if call_count <= MIN_NODE_LIMIT as usize / 2 || other_count < self.foreign_core_count {
@@ -157,52 +150,57 @@ impl CoreLimit {
             (other_count - self.foreign_core_count).min((ROLE_COUNT - 1.0) * role_count);
         self.other_role_share =
             other_role_count / (other_role_count + role_count).max(f64::MIN_POSITIVE);
-        let reserved_count =
-            (event_loop.run_share + plan.reserved_core_count - sample.process_core_count).max(0.0)
-                * f64::from(sample.node_count);
-        let available_count = sample
-            .count_available_cores(pass_saturation)
-            .max(reserved_count)
-            .max(f64::MIN_POSITIVE);
-        let role_utilization = (role_count + reserved_count) / available_count;
+        let available_count =
+            (sample.count_available_cores(pass_saturation)).max(f64::MIN_POSITIVE);
+        let role_utilization = role_count / available_count;
         let shared_utilization =
             (role_count + other_role_count) / (available_count + other_role_count);
         (role_utilization / plan.core_utilization).max(shared_utilization / MAX_SHARED_UTILIZATION)
     }
+}
 
-    fn get_limit(&self) -> u32 {
-        self.estimator.get_limit().max(self.min_limit)
-    }
+/// The time for which a loop's queue has stood, and the CPU time that the loop got in it.
+#[derive(Clone, Copy, Debug, Default)]
+struct StandingQueue {
+    duration: Duration,
+    run_duration: Duration,
 }
 
 /// The calls that a gateway, controller or log replica has CPU for.
 #[derive(Clone, Debug)]
-pub struct CpuLimit {
+pub struct CpuBudget {
     plan: CpuPlan,
-    /// The node's own CPU time, as a share of one core and of its quota.
+    /// By the node's own CPU time, as a share of one core and of its quota.
     thread: LimitEstimator,
-    /// That time was within the plan when the node last had no calls, so an excess is due to calls.
-    is_idle_load_low: bool,
-    /// Covers steal and other programs.
-    passes: LimitEstimator,
-    /// Thousands of nearly idle loops can fill a machine, and none of them is late until it is full.
-    cores: CoreLimit,
-    quota: CoreLimit,
-    /// Newest first.
-    utilizations: [f64; SAMPLE_COUNT],
+    /// By the idle time of its cores and the duration of its passes. Thousands of nearly idle loops
+    /// can fill a machine, and none of them is late until it is full.
+    machine: LimitEstimator,
+    cores: CoreUsage,
+    quota: CoreUsage,
+    min_machine_limit: u32,
+    min_thread_limit: u32,
+    /// Moving averages of the run share and of the calls, while no queue stands.
+    usual_load: (f64, f64),
+    queue: Option<StandingQueue>,
+    capacity: u32,
+    loop_utilization: f64,
 }
 
-impl CpuLimit {
-    /// Creates a limit that is far off.
+impl CpuBudget {
+    /// Creates a budget without a limit.
     pub fn new(plan: CpuPlan) -> Self {
         Self {
             plan,
-            thread: LimitEstimator::with_peak_hold(),
-            is_idle_load_low: false,
-            passes: Default::default(),
-            cores: CoreLimit::new(),
-            quota: CoreLimit::new(),
-            utilizations: Default::default(),
+            thread: LimitEstimator::default(),
+            machine: LimitEstimator::default(),
+            cores: CoreUsage::default(),
+            quota: CoreUsage::default(),
+            min_machine_limit: MIN_NODE_LIMIT,
+            min_thread_limit: MIN_NODE_LIMIT,
+            usual_load: (0.0, 0.0),
+            queue: None,
+            capacity: u32::MAX,
+            loop_utilization: 0.0,
         }
     }
 
@@ -213,41 +211,74 @@ impl CpuLimit {
         event_loop: LoopSample,
         machine: Option<MachineSample>,
     ) {
-        self.utilizations.rotate_right(1);
-        self.utilizations[0] = event_loop.utilization;
-        let pass_saturation = event_loop.compute_pass_utilization()
-            / compute_batch_utilization(self.plan.pass_duration, FIXED_PASS_DURATION);
-        self.passes
-            .record_sample(call_count as f64, pass_saturation);
+        self.loop_utilization = event_loop.utilization;
+        let [pass_utilization, planned_utilization] =
+            [event_loop.pass_duration, self.plan.pass_duration]
+                .map(|duration| compute_batch_utilization(duration, FIXED_PASS_DURATION));
+        let pass_saturation = pass_utilization / planned_utilization;
         let quota = machine.and_then(MachineSample::build_quota_machine);
-        for (limit, sample) in [(&mut self.cores, machine), (&mut self.quota, quota)] {
-            let saturation = sample.map_or(0.0, |sample| {
-                limit.measure_core_saturation(
-                    self.plan,
-                    call_count,
-                    event_loop,
-                    pass_saturation,
-                    sample,
-                )
-            });
-            limit.estimator.record_sample(call_count as f64, saturation);
+        let machine_saturation = [(&mut self.cores, machine), (&mut self.quota, quota)]
+            .into_iter()
+            .filter_map(|(usage, sample)| {
+                Some(usage.measure_saturation(self.plan, call_count, pass_saturation, sample?))
+            })
+            .fold(pass_saturation, f64::max);
+        (self.machine).record_sample(call_count as f64, machine_saturation);
+        if let Some(sample) = machine {
+            self.min_machine_limit = (MAX_MIN_LIMIT_COUNT * MIN_NODE_LIMIT)
+                .div_ceil(sample.node_count.max(MAX_MIN_LIMIT_COUNT));
         }
         let quota_share = quota.map_or(0.0, |quota| quota.count_role_cores() / quota.core_count);
         let thread_saturation = (event_loop.run_share / self.plan.run_share)
             .max(quota_share / self.plan.core_utilization);
-        self.thread
-            .record_sample(call_count as f64, thread_saturation);
+        (self.thread).record_sample(call_count as f64, thread_saturation);
         if call_count == 0 {
-            self.is_idle_load_low = thread_saturation < 1.0;
+            // Otherwise an excess is not due to calls.
+            self.min_thread_limit = match thread_saturation < 1.0 {
+                true => MIN_THREAD_LIMIT,
+                false => MIN_NODE_LIMIT,
+            };
         }
+        self.capacity =
+            self.measure_capacity(call_count as f64, event_loop)
+                .map_or(u32::MAX, |capacity| {
+                    self.machine.record_excess(self.plan.run_share * capacity);
+                    (capacity as u32).max(MIN_NODE_LIMIT)
+                });
     }
 
-    /// Returns the number of calls that the node may have, or `u32::MAX` while that is far off.
+    /// Returns the CPU time that a backlogged loop gets, divided by a call's earlier cost.
+    fn measure_capacity(&mut self, call_count: f64, sample: LoopSample) -> Option<f64> {
+        let (usual_run_share, usual_call_count) = &mut self.usual_load;
+        if sample.pass_duration < STANDING_PASS_DURATION {
+            self.queue = None;
+            *usual_run_share += COST_WEIGHT * (sample.run_share - *usual_run_share);
+            *usual_call_count += COST_WEIGHT * (call_count - *usual_call_count);
+            return None;
+        }
+        let Some(queue) = &mut self.queue else {
+            self.queue = Some(StandingQueue::default());
+            return None;
+        };
+        let duration = sample.pass_duration.max(ESTIMATE_INTERVAL);
+        queue.duration += duration;
+        queue.run_duration += duration.mul_f64(sample.run_share);
+        let overdue_factor = (queue.duration.div_duration_f64(CATCH_UP_DURATION) - 1.0).max(0.0);
+        let cost = *usual_run_share / *usual_call_count * overdue_factor.exp2();
+        let capacity = queue.run_duration.div_duration_f64(queue.duration) / cost;
+        let is_proven = overdue_factor > 0.0 || capacity < CATCH_UP_SHARE * call_count;
+        (queue.duration >= SHORTAGE_DURATION && is_proven && capacity.is_finite())
+            .then_some(capacity)
+    }
+
+    /// Returns the node's [`crate::Budget::limit`].
     pub fn get_limit(&self) -> u32 {
-        (self.passes.get_limit().max(MIN_NODE_LIMIT))
-            .min(self.cores.get_limit())
-            .min(self.quota.get_limit())
-            .min(self.get_thread_limit())
+        (self.machine.get_limit().max(self.min_machine_limit)).min(self.get_thread_limit())
+    }
+
+    /// Returns the node's [`crate::Budget::capacity`].
+    pub fn get_capacity(&self) -> u32 {
+        self.capacity
     }
 
     /// Returns the share of the calls' load on this node's cores that is in other roles.
@@ -257,37 +288,17 @@ impl CpuLimit {
 
     /// Returns the limit by the node's own CPU time, which other processes do not disturb.
     pub fn get_thread_limit(&self) -> u32 {
-        self.thread.get_limit().max(match self.is_idle_load_low {
-            true => MIN_THREAD_LIMIT,
-            false => MIN_NODE_LIMIT,
-        })
+        self.thread.get_limit().max(self.min_thread_limit)
     }
 
     /// Returns the event loop's latest [`LoopSample::utilization`].
     pub fn get_loop_utilization(&self) -> f64 {
-        self.utilizations[0]
+        self.loop_utilization
     }
 
-    /// Returns whether the event loop is busy now, or often has been. This shows sooner than in the
-    /// limit, and with any number of calls, that moving calls here would not help them.
-    pub fn is_loop_busy(&self) -> bool {
-        let busy_samples = (self.utilizations.iter()).filter(|value| **value > BUSY_UTILIZATION);
-        self.is_last_sample_busy() || busy_samples.count() >= SAMPLE_COUNT / 4
-    }
-
-    /// Returns whether the event loop was busy in the last interval.
-    pub fn is_last_sample_busy(&self) -> bool {
-        self.get_loop_utilization() > BUSY_UTILIZATION
-    }
-
-    /// Returns whether the event loop has been at most half busy throughout the last 3 s.
-    pub fn has_been_quiet(&self) -> bool {
-        (self.utilizations.iter()).all(|value| *value <= QUIET_UTILIZATION)
-    }
-
-    /// Returns whether the event loop has been too busy to play audio evenly throughout the last 3 s.
-    pub fn is_loop_saturated(&self) -> bool {
-        (self.utilizations.iter()).all(|value| *value > SATURATED_UTILIZATION)
+    /// Returns whether most passes of the last interval were long, so that input waits.
+    pub fn has_standing_queue(&self) -> bool {
+        self.queue.is_some()
     }
 }
 
@@ -341,7 +352,8 @@ impl LoopMeter {
             utilization: std::mem::take(&mut self.busy_duration).div_duration_f64(elapsed),
             run_share: (self.thread_cpu_time.saturating_sub(previous_cpu_time))
                 .div_duration_f64(elapsed),
-            pass_duration: self.passes.take_mean(),
+            mean_pass_duration: self.passes.compute_mean(STANDING_PASS_DURATION),
+            pass_duration: self.passes.take_median().unwrap_or_default(),
         })
     }
 }

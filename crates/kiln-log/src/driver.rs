@@ -288,7 +288,7 @@ impl Driver {
                 let machine = self.cpu_sampler.poll_sample(now);
                 let pending_delay = self.timed_append.map(|(_, appended_at)| now - appended_at);
                 let sync_delay =
-                    (self.sync_meter.take_mean()).max(pending_delay.unwrap_or_default());
+                    (self.sync_meter.take_median().or(pending_delay)).unwrap_or_default();
                 (self.replica).record_load_sample(event_loop, machine, sync_delay, now);
             }
             if now >= self.status_deadline {

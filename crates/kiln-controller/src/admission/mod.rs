@@ -11,9 +11,12 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiln_liveness::{CpuLimit, CpuPlan, ESTIMATE_INTERVAL, Load, LoopSample, MachineSample};
+use kiln_liveness::{
+    Budget, CpuBudget, CpuPlan, ESTIMATE_INTERVAL, Load, LoopSample, MachineSample, Resource,
+};
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::ClientReport;
+use kiln_protocol::node::Stage;
 
 use self::pools::PoolLimits;
 pub(crate) use self::pools::{PoolSample, PoolSamples};
@@ -36,10 +39,9 @@ const MAX_EXPECTED_RING: Duration = Duration::from_millis(4500);
 /// A ringing call is refused after this time, because the limit has fallen since it arrived.
 const RING_TIMEOUT: Duration = Duration::from_secs(5);
 const CPU_PLAN: CpuPlan = CpuPlan {
-    run_share: 0.7,
+    run_share: 0.8,
     pass_duration: Duration::from_millis(7),
     core_utilization: 0.7,
-    reserved_core_count: 0.0,
 };
 /// The share of a call's CPU cost that starts with its first turn, in a controller and in the other roles.
 const CONTROLLER_DELAYED_SHARE: f64 = 0.2;
@@ -76,6 +78,18 @@ impl Refusal {
     ];
 }
 
+impl From<Resource> for Refusal {
+    fn from(resource: Resource) -> Self {
+        match resource {
+            Resource::Rating => Self::Capacity,
+            Resource::ControllerCpu | Resource::GatewayCpu => Self::Cpu,
+            Resource::Log => Self::Log,
+            Resource::Pool(Stage::Tool) => Self::Claims,
+            Resource::Pool(_) | Resource::WorkerCpu => Self::Utilization,
+        }
+    }
+}
+
 /// An `Open` that is accepted and not answered yet. Nothing has been logged for it.
 pub(crate) struct RingingCall {
     pub route: Route,
@@ -89,7 +103,7 @@ pub(crate) struct Admission {
     pub reservations: Reservations,
     /// Oldest first.
     pub ringing_calls: VecDeque<RingingCall>,
-    cpu: CpuLimit,
+    cpu: CpuBudget,
     /// This controller's share of the calls that would fill its machine. It is too rough for a limit,
     /// but keeps a machine from filling faster than its calls' load appears.
     machine_capacity: f64,
@@ -111,7 +125,7 @@ impl Admission {
         Self {
             reservations: Reservations::default(),
             ringing_calls: VecDeque::new(),
-            cpu: CpuLimit::new(CPU_PLAN),
+            cpu: CpuBudget::new(CPU_PLAN),
             machine_capacity: f64::INFINITY,
             pools: PoolLimits::new(&settings),
             log_limit: u32::MAX,
@@ -185,8 +199,9 @@ impl Admission {
         (self.cpu).record_sample(weighted_count as usize, event_loop, machine);
     }
 
+    /// Returns whether moving calls here would not help them.
     pub fn is_loop_busy(&self) -> bool {
-        self.cpu.is_loop_busy()
+        self.cpu.has_standing_queue() || self.reservations.count >= self.cpu.get_limit()
     }
 
     pub fn is_estimate_due(&self, now: Timestamp) -> bool {
@@ -213,22 +228,25 @@ impl Admission {
         }
     }
 
+    /// Lists what each resource can serve, in calls of the whole cluster.
+    pub fn list_budgets(&self) -> impl Iterator<Item = Budget> {
+        let budgets = [
+            (Resource::Rating, self.compute_rated_limit().ceil() as u32),
+            (Resource::ControllerCpu, self.compute_cluster_load().limit),
+            (Resource::Log, self.log_limit),
+            (Resource::WorkerCpu, self.pools.get_cpu_limit()),
+        ];
+        (budgets.into_iter())
+            .map(|(resource, limit)| Budget::new(resource, limit))
+            .chain(self.pools.list_budgets(self.settings.planned_utilization))
+    }
+
     /// Returns the calls that the whole cluster can serve, and the resource that limits them.
     pub fn compute_cluster_limit(&self) -> (u32, Refusal) {
-        let rated_limit = self.compute_rated_limit();
-        let limits = [
-            (rated_limit.ceil() as u32, Refusal::Capacity),
-            (self.compute_cluster_load().limit, Refusal::Cpu),
-            (self.log_limit, Refusal::Log),
-            (self.pools.get_cpu_limit(), Refusal::Utilization),
-        ];
-        (limits.into_iter())
-            .chain(
-                self.pools
-                    .list_slot_limits(self.settings.planned_utilization),
-            )
-            .min_by_key(|(limit, _)| *limit)
-            .expect("`limits` is not empty")
+        let budget = (self.list_budgets())
+            .min_by_key(|budget| budget.limit)
+            .expect("the rating always has a budget");
+        (budget.limit, budget.resource.into())
     }
 
     /// Takes this controller's share of the cluster's headroom and rate. The quota changes only
@@ -247,9 +265,9 @@ impl Admission {
         };
         // The other limits are far too low early in a ramp, and rise ahead of one that fits.
         let pool_limit = (self.pools)
-            .list_slot_limits(self.settings.planned_utilization)
-            .fold(self.compute_rated_limit(), |lowest, (limit, _)| {
-                lowest.min(limit.into())
+            .list_budgets(self.settings.planned_utilization)
+            .fold(self.compute_rated_limit(), |lowest, budget| {
+                lowest.min(budget.limit.into())
             });
         let capacity = (share * pool_limit).min(self.machine_capacity);
         self.answer_rate = (capacity / FILL_DURATION.as_secs_f64()).max(MIN_ANSWER_RATE);

@@ -1,10 +1,10 @@
 //! Estimates the calls that the worker pools and the claims system can serve.
 
-use kiln_liveness::{ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT};
+use kiln_liveness::{Budget, ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT, Resource};
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
 
-use super::{Refusal, Reservations};
+use super::Reservations;
 use crate::settings::AdmissionSettings;
 
 /// An estimate averages this many call-seconds, which keeps its error near 5%, within the limits below.
@@ -131,10 +131,7 @@ impl PoolLimits {
     }
 
     /// Lists limits on the cluster's calls. Each allows one call, whose requests can raise it again.
-    pub fn list_slot_limits(
-        &self,
-        planned_utilization: f64,
-    ) -> impl Iterator<Item = (u32, Refusal)> {
+    pub fn list_budgets(&self, planned_utilization: f64) -> impl Iterator<Item = Budget> {
         // Without a worker the controller is not ready, and nothing is known about the demand.
         let demands = Stage::ALL
             .into_iter()
@@ -143,12 +140,8 @@ impl PoolLimits {
         demands.map(move |(stage, demand)| {
             let slots_per_call =
                 (demand.per_established_call / planned_utilization).max(demand.per_active_call);
-            let refusal = if stage == Stage::Tool {
-                Refusal::Claims
-            } else {
-                Refusal::Utilization
-            };
-            ((demand.slot_count / slots_per_call).ceil() as u32, refusal)
+            let limit = (demand.slot_count / slots_per_call).ceil() as u32;
+            Budget::new(Resource::Pool(stage), limit)
         })
     }
 }

@@ -126,6 +126,10 @@ impl Controller {
         status
             .gauges
             .extend(gauges.map(|(name, value)| (name.to_owned(), value)));
+        for budget in (self.admission.list_budgets()).filter(|budget| budget.limit < u32::MAX) {
+            let name = format!("call_budget{{resource=\"{}\"}}", budget.resource.name());
+            status.gauges.insert(name, budget.limit.into());
+        }
         let histograms = [
             ("reply_latency", &self.context.metrics.reply_latency),
             ("takeover_duration", &self.metrics.takeover_duration),

@@ -1,15 +1,16 @@
 use std::time::Duration;
 
 use kiln_liveness::{
-    CpuLimit, CpuPlan, LoopMeter, LoopSample, MIN_NODE_LIMIT, MachineSample, QuotaSample,
+    CpuBudget, CpuPlan, LoopMeter, LoopSample, MIN_NODE_LIMIT, MachineSample, QuotaSample,
 };
 use kiln_protocol::Timestamp;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 const PLAN: CpuPlan = CpuPlan {
     run_share: 0.9,
     pass_duration: Duration::from_millis(10),
     core_utilization: 0.8,
-    reserved_core_count: 0.0,
 };
 const OFFERED_CALL_COUNT: usize = 600;
 const FIXED_CORE_COUNT: f64 = 0.02;
@@ -24,7 +25,7 @@ fn offer_ramp(
     calls_per_sample: usize,
     build_samples: impl Fn(f64) -> (LoopSample, Option<MachineSample>),
 ) -> usize {
-    let (mut limit, mut call_count) = (CpuLimit::new(PLAN), 0_usize);
+    let (mut limit, mut call_count) = (CpuBudget::new(PLAN), 0_usize);
     for _ in 0..120 {
         let (event_loop, machine) = build_samples(call_count as f64);
         limit.record_sample(call_count, event_loop, machine);
@@ -107,6 +108,7 @@ fn event_loop_limits_calls_by_its_cpu_time_and_by_late_passes() {
                 utilization,
                 run_share: cpu_quota * utilization,
                 pass_duration: Duration::from_millis(3).div_f64(1.0 - utilization),
+                ..Default::default()
             };
             (sample, None)
         });
@@ -127,15 +129,16 @@ fn event_loop_limits_calls_by_its_cpu_time_and_by_late_passes() {
 
 #[test]
 fn late_loop_with_few_calls_keeps_a_minimum_limit() {
-    let mut limit = CpuLimit::new(PLAN);
+    let mut limit = CpuBudget::new(PLAN);
     let sample = LoopSample {
         utilization: 1.0,
         run_share: 0.1,
         pass_duration: Duration::from_millis(100),
+        ..Default::default()
     };
     (0..40).for_each(|_| limit.record_sample(3, sample, None));
     assert_eq!(limit.get_limit(), MIN_NODE_LIMIT);
-    assert!(limit.is_loop_busy() && limit.is_loop_saturated());
+    assert!(limit.has_standing_queue());
 }
 
 #[test]
@@ -146,7 +149,11 @@ fn pass_is_all_time_but_the_recorded_waits() {
         let sample = meter.finish_pass(Timestamp::from_millis(time_ms), || {
             Duration::from_millis(time_ms / 4)
         })?;
-        Some((sample.utilization, sample.run_share, sample.pass_duration))
+        Some((
+            sample.utilization,
+            sample.run_share,
+            sample.mean_pass_duration,
+        ))
     });
     assert_eq!(
         samples,
@@ -158,7 +165,7 @@ fn pass_is_all_time_but_the_recorded_waits() {
     );
 }
 
-fn record_run_shares(limit: &mut CpuLimit, call_count: usize, run_shares: &[f64]) -> u32 {
+fn record_run_shares(limit: &mut CpuBudget, call_count: usize, run_shares: &[f64]) -> u32 {
     for &run_share in run_shares {
         let sample = LoopSample {
             run_share,
@@ -179,7 +186,7 @@ const MEDIA_PLAN: CpuPlan = CpuPlan {
 
 #[test]
 fn limit_returns_to_the_served_calls_soon_after_a_short_loss_of_cpu() {
-    let mut limit = CpuLimit::new(MEDIA_PLAN);
+    let mut limit = CpuBudget::new(MEDIA_PLAN);
     assert_eq!(record_run_shares(&mut limit, 1000, &[1.0; 12]), 700);
     let call_count = record_run_shares(&mut limit, 1000, &[0.55; 24]);
     assert!(
@@ -189,21 +196,13 @@ fn limit_returns_to_the_served_calls_soon_after_a_short_loss_of_cpu() {
 }
 
 #[test]
-fn limit_barely_rises_while_busy_samples_recur() {
-    let mut limit = CpuLimit::new(MEDIA_PLAN);
-    record_run_shares(&mut limit, 800, &[0.7; 12]);
-    let call_count = record_run_shares(&mut limit, 800, &[0.6, 0.3, 0.3, 0.4].repeat(20));
-    assert!((800..950).contains(&call_count), "call_count {call_count}");
-}
-
-#[test]
 fn baseline_utilization_is_not_charged_to_calls_but_counts_toward_the_target() {
     for (baseline, share_per_call, expected) in [
         (0.5, 0.00004, 3000..=3000),
         (0.4, 0.0003, 995..=1005),
         (0.9, 0.0, MIN_NODE_LIMIT..=MIN_NODE_LIMIT),
     ] {
-        let (mut limit, mut call_count) = (CpuLimit::new(MEDIA_PLAN), 0_u32);
+        let (mut limit, mut call_count) = (CpuBudget::new(MEDIA_PLAN), 0_u32);
         record_run_shares(&mut limit, 0, &[baseline; 12]);
         for _ in 0..400 {
             let run_share = baseline + share_per_call * f64::from(call_count);
@@ -232,9 +231,9 @@ fn node_with_cpu_for_fewer_calls_than_the_minimum_limit_refuses_the_rest() {
 
 #[test]
 fn limit_rises_again_once_the_busy_samples_end() {
-    let mut limit = CpuLimit::new(MEDIA_PLAN);
+    let mut limit = CpuBudget::new(MEDIA_PLAN);
     record_run_shares(&mut limit, 800, &[0.8; 12]);
-    assert!(record_run_shares(&mut limit, 800, &[0.6, 0.3, 0.3, 0.4].repeat(300)) < 950);
+    assert!(record_run_shares(&mut limit, 800, &[0.4; 20]) < 950);
     assert!(record_run_shares(&mut limit, 800, &[0.4; 40]) >= 1400);
 }
 
@@ -265,4 +264,97 @@ fn cpu_quota_limits_the_calls_before_the_kernel_throttles_them() {
 #[test]
 fn other_programs_in_a_large_quota_refuse_no_call_that_fits() {
     assert_eq!(fill_quota(16.0, 16.0), OFFERED_CALL_COUNT);
+}
+
+/// An event loop whose passes handle the input that arrived during the previous one.
+struct ModelLoop {
+    budget: CpuBudget,
+    meter: LoopMeter,
+    now: Timestamp,
+    cpu_time: Duration,
+    last_pass: Duration,
+    rng: StdRng,
+}
+
+impl ModelLoop {
+    fn new() -> Self {
+        Self {
+            budget: CpuBudget::new(MEDIA_PLAN),
+            meter: LoopMeter::new(Timestamp::ZERO),
+            now: Timestamp::ZERO,
+            cpu_time: Duration::ZERO,
+            last_pass: Duration::ZERO,
+            rng: StdRng::seed_from_u64(1),
+        }
+    }
+
+    /// Serves `call_count` calls with `speed` cores, and pauses for 30 to 200 ms in `paused_share` of
+    /// the time. Returns the limit and the capacity after each sample.
+    fn serve_calls(
+        &mut self,
+        duration_s: u64,
+        call_count: usize,
+        speed: f64,
+        paused_share: f64,
+    ) -> Vec<(u32, u32)> {
+        let (end, mut budgets) = (self.now + Duration::from_secs(duration_s), Vec::new());
+        while self.now < end {
+            let work = self.last_pass.mul_f64(CORES_PER_CALL * call_count as f64);
+            let mut pass = work.div_f64(speed).max(Duration::from_millis(3));
+            self.meter.record_wait(pass - work.div_f64(speed));
+            let pause_probability =
+                pass.as_secs_f64() / 0.115 * paused_share / (1.0 - paused_share);
+            if self.rng.random_bool(pause_probability.min(1.0)) {
+                pass += Duration::from_millis(self.rng.random_range(30..=200));
+            }
+            (self.now, self.cpu_time, self.last_pass) =
+                (self.now + pass, self.cpu_time + work, pass);
+            if let Some(sample) = self.meter.finish_pass(self.now, || self.cpu_time) {
+                self.budget.record_sample(call_count, sample, None);
+                budgets.push((self.budget.get_limit(), self.budget.get_capacity()));
+            }
+        }
+        budgets
+    }
+}
+
+#[test]
+fn pauses_of_the_host_neither_refuse_nor_shed_calls_that_fit() {
+    let mut model = ModelLoop::new();
+    model.serve_calls(10, 1000, 1.0, 0.0);
+    let mut budgets = model.serve_calls(300, 1000, 1.0, 0.15);
+    assert!(budgets.iter().all(|budget| budget.1 == u32::MAX));
+    budgets.sort();
+    let [low, high] = [1, 99].map(|percent| budgets[budgets.len() * percent / 100].0);
+    assert!(low > 1100 && high < 1750, "limit from {low} to {high}");
+}
+
+#[test]
+fn one_long_pause_sheds_no_call() {
+    for pause_ms in [700, 5000] {
+        let mut model = ModelLoop::new();
+        model.serve_calls(20, 1300, 1.0, 0.0);
+        model.last_pass = Duration::from_millis(pause_ms);
+        model.now += model.last_pass;
+        let sample = model.meter.finish_pass(model.now, || model.cpu_time);
+        model.budget.record_sample(1300, sample.unwrap(), None);
+        let budgets = model.serve_calls(20, 1300, 1.0, 0.0);
+        assert!(budgets.iter().all(|budget| budget.1 >= 1300), "{budgets:?}");
+    }
+}
+
+#[test]
+fn capacity_follows_a_loss_of_cpu_and_the_limit_recovers_within_25_s() {
+    let mut model = ModelLoop::new();
+    model.serve_calls(30, 1000, 1.0, 0.0);
+    let &(limit, capacity) = model.serve_calls(2, 1000, 0.125, 0.0).last().unwrap();
+    assert!(
+        limit < 250 && (240..=260).contains(&capacity),
+        "{limit}, {capacity}"
+    );
+    let budgets = model.serve_calls(25, 225, 1.0, 0.0);
+    assert!(
+        matches!(budgets.last(), Some((1000.., u32::MAX))),
+        "{budgets:?}"
+    );
 }

@@ -1,6 +1,6 @@
 //! Tests of the link monitor and the placement function, in virtual time.
 
-mod capacity;
+mod budget;
 mod cpu;
 mod monitor;
 mod placement;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiln_liveness::{
-    CpuLimit, CpuPlan, LimitEstimator, Load, MIN_NODE_LIMIT, compute_batch_utilization,
+    CpuBudget, CpuPlan, LimitEstimator, Load, MIN_NODE_LIMIT, compute_batch_utilization,
 };
 use kiln_protocol::Timestamp;
 use kiln_store::Usage;
@@ -16,7 +16,6 @@ const CPU_PLAN: CpuPlan = CpuPlan {
     run_share: 0.9,
     pass_duration: Duration::from_millis(30),
     core_utilization: 0.65,
-    reserved_core_count: 0.0,
 };
 /// How much longer than on an idle disk an append may wait for its sync.
 const MAX_ADDED_SYNC_DELAY: Duration = Duration::from_millis(30);
@@ -38,7 +37,7 @@ const WORKING_SET_S: f64 = 15.0;
 pub(super) struct CallLimit {
     call_count: u32,
     rated_call_count: u32,
-    pub cpu: CpuLimit,
+    pub cpu: CpuBudget,
     bandwidth: LimitEstimator,
     /// The lowest sync delay since the calls were last too few to cause it.
     pub fixed_sync_delay: Duration,
@@ -56,7 +55,7 @@ impl CallLimit {
         Self {
             call_count: 0,
             rated_call_count,
-            cpu: CpuLimit::new(CPU_PLAN),
+            cpu: CpuBudget::new(CPU_PLAN),
             bandwidth: LimitEstimator::default(),
             fixed_sync_delay: Duration::ZERO,
             is_disk_insufficient: false,
@@ -67,7 +66,7 @@ impl CallLimit {
         }
     }
 
-    /// `sync_delay` is the mean time from an append to its sync.
+    /// `sync_delay` is the median time from an append to its sync.
     pub fn record_disk_sample(
         &mut self,
         call_count: usize,

@@ -324,7 +324,7 @@ impl Replica {
         self.outbox.poll_message()
     }
 
-    /// Records the CPU's load and the mean time from an append to its sync, every 250 ms. With the journal's
+    /// Records the CPU's load and the median time from an append to its sync, every 250 ms. With the journal's
     /// growth they limit new calls. They slow the upload of a backlog, and a busy CPU also slows catch-up.
     pub fn record_load_sample(
         &mut self,

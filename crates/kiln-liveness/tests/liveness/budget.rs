@@ -6,11 +6,12 @@ use kiln_liveness::{LimitEstimator, compute_batch_utilization};
 fn limit_ignores_a_stall_falls_at_once_and_recovers_in_seconds() {
     let mut estimator = LimitEstimator::default();
     for (sample_count, saturation, expected) in [
-        (20, 0.4, u32::MAX),
+        (20, 0.15, u32::MAX),
+        (12, 0.4, 2857),
         (12, 0.5, 2000),
         (4, 1.25, 1333),
         (8, 1.25, 800),
-        (12, 0.5, 967),
+        (12, 0.5, 982),
         (60, 0.5, 2000),
         (60, 0.1, u32::MAX),
     ] {
