@@ -68,6 +68,12 @@ pub struct Violation {
     pub call: String,
     /// The evidence.
     pub explanation: String,
+    /// The frames of both directions around the violation, one event on each line.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub packet_trace: String,
+    /// The host whose packet counters can show that these frames never reached it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreceived_at: Option<IpAddr>,
 }
 
 impl fmt::Display for Violation {
@@ -111,24 +117,36 @@ impl Violations {
         call: impl fmt::Display,
         explanation: String,
     ) {
+        self.add_at_host(key, count, call, explanation, None);
+    }
+
+    /// Returns whether the violation became an example.
+    pub(crate) fn add_at_host(
+        &mut self,
+        key: ViolationKey,
+        count: u64,
+        call: impl fmt::Display,
+        explanation: String,
+        unreceived_at: Option<IpAddr>,
+    ) -> bool {
         *self.counts.entry(key).or_default() += count;
         self.add_example(Violation {
             key,
             call: call.to_string(),
             explanation,
-        });
+            packet_trace: String::new(),
+            unreceived_at,
+        })
     }
 
-    fn add_example(&mut self, violation: Violation) {
-        if self
-            .examples
-            .iter()
-            .filter(|example| example.key == violation.key)
-            .count()
-            < MAX_EXAMPLES_PER_KEY
-        {
-            self.examples.push(violation);
-        }
+    /// Examples that packet counters may yet excuse have their own limit, so they displace no others.
+    fn add_example(&mut self, violation: Violation) -> bool {
+        let get_kind = |example: &Violation| (example.key, example.unreceived_at.is_some());
+        let examples =
+            (self.examples.iter()).filter(|other| get_kind(other) == get_kind(&violation));
+        let has_room = examples.count() < MAX_EXAMPLES_PER_KEY;
+        self.examples.extend(has_room.then_some(violation));
+        has_room
     }
 }
 
@@ -179,7 +197,7 @@ pub enum Exemption {
     WordsOutsideTurns,
     /// Words of the turn that was still open when its call ended.
     WordsInOpenTurn,
-    /// Words and keys that are in a late transcript, and that the caller was asked for again.
+    /// Words and keys that are in a late transcript or in late packets, and that the caller was asked for again.
     WordsInLateTranscripts,
     /// Words and keys in a late transcript after which the caller answered no further reply.
     LateWordsAtCallEnd,
@@ -291,7 +309,7 @@ pub struct Findings {
     pub moved_calls: MoveCounts,
     /// The timings so far.
     pub timings: Timings,
-    /// By gateway host, the `frames_lost` that the gateway logged as a gap of the network's making.
+    /// By gateway host, the `frames_lost` that the gateway blamed on the network, or could not detect.
     /// They remain violations unless packet counters confirm that they never arrived.
     pub unreceived_frames: BTreeMap<IpAddr, u64>,
     /// Calls whose log was checked although it lacked the end of the call.
@@ -320,11 +338,9 @@ impl Findings {
         for (key, count) in other.violations.counts {
             *self.violations.counts.entry(key).or_default() += count;
         }
-        other
-            .violations
-            .examples
-            .into_iter()
-            .for_each(|example| self.violations.add_example(example));
+        for example in other.violations.examples {
+            self.violations.add_example(example);
+        }
         self.checked.calls += other.checked.calls;
         self.checked.caller_frames += other.checked.caller_frames;
         self.checked.agent_frames += other.checked.agent_frames;

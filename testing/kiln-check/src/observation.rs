@@ -109,7 +109,7 @@ pub struct CallObservation {
     /// The arrival time and transit announced for the next agent frame.
     pending_transit: Option<(Timestamp, PacketTransit)>,
     /// The periods in which the gateway may not have been sending. Empty without RTP timestamps.
-    sender_gaps: Vec<Range<Timestamp>>,
+    pub(crate) sender_gaps: Vec<Range<Timestamp>>,
     /// The caller frames that can have been delivered late, and by how much, in order.
     delivery_uncertainties: Vec<(u32, Duration)>,
 }

@@ -26,6 +26,8 @@ pub struct Outcome {
     pub digest: u64,
     /// The notable events, in time order.
     pub trace: Vec<TraceEntry>,
+    /// The packets around the first violation, in the time of its call.
+    pub packet_trace: String,
     /// The records of each archived call.
     pub records: BTreeMap<CallId, Vec<Record>>,
 }
@@ -39,6 +41,7 @@ impl Outcome {
             coverage: Coverage::default(),
             digest: 0,
             trace: Vec::new(),
+            packet_trace: String::new(),
             records: BTreeMap::new(),
         }
     }
@@ -83,6 +86,7 @@ impl Outcome {
                     node.to_string()
                 ))
             })
+            .chain(self.packet_trace.lines().map(str::to_owned))
     }
 }
 

@@ -70,6 +70,10 @@ pub struct Scenario {
     pub reinvite_rejection_probability: f64,
     /// The short pauses of each node of the cluster, which continue after the faults.
     pub random_pauses: Option<Interruptions>,
+    /// The periods in which the network loses the RTP packets that the carrier sends.
+    pub uplink_losses: Option<Interruptions>,
+    /// The periods whose RTP packets arrive late by the period's length, after newer ones.
+    pub uplink_reorderings: Option<Interruptions>,
     /// Each clock's origin is drawn from a range of this length.
     pub clock_spread: Duration,
     /// The callers, their lines, the carrier's network and the claims system.
@@ -110,6 +114,8 @@ impl Scenario {
             reinvite_delay_probability: 0.0,
             reinvite_rejection_probability: 0.0,
             random_pauses: None,
+            uplink_losses: None,
+            uplink_reorderings: None,
             clock_spread: Duration::from_secs(99_999),
             workload,
             profile: Arc::new(profile),
@@ -131,7 +137,7 @@ impl Scenario {
     }
 
     /// Adds the noise of virtual machines: short pauses, clocks with nearly equal values, and
-    /// delay spikes between a SIP carrier and the gateways. Twilio's audio has no timestamps by
+    /// delay spikes, reordering and loss between a SIP carrier and the gateways. Twilio's audio has no timestamps by
     /// which the checker could tell such a delay from a violation.
     pub fn add_machine_noise(mut self) -> Self {
         let mut rng = SimulationRng::seed_from_u64(self.seed.rotate_left(32));
@@ -149,6 +155,11 @@ impl Scenario {
             uplink_spikes: draw_interruptions(0.05, 300.0),
             downlink_spikes: draw_interruptions(0.2, 900.0),
         });
+        // The checker reconciles no loss of a frame that was sent to two gateways.
+        if self.protocol == Protocol::Sip && !self.has_redundant_media {
+            self.uplink_losses = draw_interruptions(0.02, 300.0);
+            self.uplink_reorderings = draw_interruptions(0.02, 120.0);
+        }
         self
     }
 

@@ -27,6 +27,7 @@ pub(crate) fn check_history(environment: Environment, log_invariant: &LogInvaria
         ledger,
         finished_calls,
         gateway_deaths,
+        carrier_network,
         mut outcome,
         ..
     } = environment;
@@ -61,7 +62,15 @@ pub(crate) fn check_history(environment: Environment, log_invariant: &LogInvaria
             }));
     }
     outcome.trace.sort_by_key(|entry| entry.time);
-    add_report(findings.check_ledger(&ledger), &mut outcome);
+    let unreceived_frames = std::mem::take(&mut findings.unreceived_frames);
+    let mut report = findings.check_ledger(&ledger);
+    for (host, count) in &unreceived_frames {
+        if carrier_network.lost_packet_counts.get(host) >= Some(count) {
+            (report.violations.examples).retain(|example| example.unreceived_at != Some(*host));
+            (outcome.coverage).add_count("excused.FramesLostInNetwork", *count);
+        }
+    }
+    add_report(report, &mut outcome);
     if let Some(evidence) = find_progress_failure(scenario, &outcome.trace) {
         outcome.add_failure("no_progress", evidence);
     }
@@ -104,6 +113,9 @@ fn add_report(
     outcome: &mut Outcome,
 ) {
     for violation in violations.examples {
+        if outcome.failures.is_empty() {
+            outcome.packet_trace = violation.packet_trace;
+        }
         outcome.add_failure(
             &violation.key.to_string(),
             format!("call {}: {}", violation.call, violation.explanation),

@@ -243,7 +243,11 @@ impl Totals {
         Merge::merge(&mut self.violations, &convert_counts(&violations.counts)?);
         for violation in &violations.examples {
             if let Ok(call_id) = violation.call.parse() {
-                self.examples.add_call(&violation.key.to_string(), call_id);
+                let name = match violation.unreceived_at {
+                    Some(_) => "unreceived_frames".to_owned(),
+                    None => violation.key.to_string(),
+                };
+                self.examples.add_call(&name, call_id);
             }
         }
         Ok(())

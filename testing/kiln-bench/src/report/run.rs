@@ -87,7 +87,9 @@ impl RunTotals {
 
     fn add_shard(&mut self, part: &Measurements, shards: &[Measurements], is_excluded: bool) {
         let mut totals = part.totals.clone();
-        let lost_count = self.count_reconciled_frames(part, shards);
+        let lost_count: u64 = (part.unreceived_frames.iter())
+            .filter_map(|(host, count)| self.is_reconciled(*host, shards).then_some(count))
+            .sum();
         if lost_count > 0 {
             *totals
                 .violations
@@ -110,26 +112,19 @@ impl RunTotals {
         }
         let is_counted = |example: &&Violation| {
             (totals.violations.get(&example.key.to_string())).is_some_and(|count| *count > 0)
+                && (example.unreceived_at).is_none_or(|host| !self.is_reconciled(host, shards))
         };
-        (self.violation_examples)
-            .extend(part.violation_examples.iter().filter(is_counted).cloned());
+        let examples = Vec::from_iter(part.violation_examples.iter().filter(is_counted).cloned());
+        self.violation_examples.extend(examples);
         self.totals.merge(&totals);
     }
 
-    /// Counts the `frames_lost` of `part` that the network lost. A gateway's word is not enough:
+    /// Returns whether the network lost the unreceived frames of `host`. A gateway's word is not enough:
     /// its machine must have received fewer packets than were sent, by at least all that it blames on the network.
-    fn count_reconciled_frames(&self, part: &Measurements, shards: &[Measurements]) -> u64 {
-        let is_reconciled = |host: &IpAddr| {
-            let counts = shards
-                .iter()
-                .filter_map(|other| other.unreceived_frames.get(host));
-            let unreceived_count = counts.sum::<u64>() as i64;
-            (self.packet_deficits.get(host)).is_some_and(|deficit| unreceived_count <= *deficit)
-        };
-        let counts = part.unreceived_frames.iter();
-        counts
-            .filter_map(|(host, count)| is_reconciled(host).then_some(count))
-            .sum()
+    fn is_reconciled(&self, host: IpAddr, shards: &[Measurements]) -> bool {
+        let counts = (shards.iter()).filter_map(|part| part.unreceived_frames.get(&host));
+        let unreceived_count = counts.sum::<u64>() as i64;
+        (self.packet_deficits.get(&host)).is_some_and(|deficit| unreceived_count <= *deficit)
     }
 
     /// Counts the faults that every host with a target has applied.

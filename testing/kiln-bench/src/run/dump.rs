@@ -87,6 +87,9 @@ impl Dumper<'_> {
             .filter(|violation| violation.call == call_id.to_string())
         {
             writeln!(text, "{}: {}", violation.key, violation.explanation)?;
+            for line in violation.packet_trace.lines() {
+                writeln!(text, "    {line}")?;
+            }
         }
         let mut lines: Vec<_> = timeline
             .iter()

@@ -77,10 +77,10 @@ impl PacketHeader {
         Some(Self { ssrc, kind })
     }
 
-    /// Returns the SSRC and the timestamp of an RTP packet.
-    pub fn get_rtp_time(&self) -> Option<(u32, u32)> {
+    /// Returns the SSRC, the sequence number and the timestamp of an RTP packet.
+    pub fn get_rtp_time(&self) -> Option<(u32, u16, u32)> {
         match self.kind {
-            PacketKind::Rtp(_, timestamp) => Some((self.ssrc, timestamp)),
+            PacketKind::Rtp(sequence, timestamp) => Some((self.ssrc, sequence, timestamp)),
             PacketKind::SenderReport(_) => None,
         }
     }

@@ -12,6 +12,7 @@ const DRIFT_DIVISOR: i64 = 10_000;
 #[derive(Clone, Copy, Debug)]
 struct Source {
     ssrc: u32,
+    sequence: u16,
     rtp_timestamp: u32,
     /// The time that `rtp_timestamp` stands for, from the source's first packet.
     sender_us: i64,
@@ -19,6 +20,8 @@ struct Source {
     /// time: silence, and the first after a gap.
     min_transit_us: i64,
     last_audio_us: Option<i64>,
+    /// The duration of the packets that the network has lost since the last audio.
+    lost_us: i64,
 }
 
 /// Follows the packets of one call.
@@ -34,28 +37,35 @@ impl TransitMeter {
     pub fn handle_packet(
         &mut self,
         arrival: Timestamp,
-        (ssrc, rtp_timestamp): (u32, u32),
+        (ssrc, sequence, rtp_timestamp): (u32, u16, u32),
         has_audio: bool,
     ) -> Option<PacketTransit> {
         let arrival_interval = arrival - std::mem::replace(&mut self.last_arrival, arrival);
         let previous = self.source.filter(|source| source.ssrc == ssrc);
         let source = self.source.insert(previous.unwrap_or(Source {
             ssrc,
+            sequence,
             rtp_timestamp,
             sender_us: 0,
             min_transit_us: arrival.as_micros() as i64,
             last_audio_us: None,
+            lost_us: 0,
         }));
         let step_us =
             i64::from(rtp_timestamp.wrapping_sub(source.rtp_timestamp) as i32) * SAMPLE_US;
         (source.rtp_timestamp, source.sender_us) = (rtp_timestamp, source.sender_us + step_us);
+        let sequence_step =
+            sequence.wrapping_sub(std::mem::replace(&mut source.sequence, sequence));
+        let lost_us =
+            i64::from((sequence_step as i16).max(1) - 1) * FRAME_DURATION.as_micros() as i64;
+        source.lost_us += lost_us;
         let transit_us = arrival.as_micros() as i64 - source.sender_us;
         source.min_transit_us += step_us / DRIFT_DIVISOR;
         let max_interval = FRAME_DURATION + MAX_SENDER_LAG;
         let mut transit = PacketTransit::default();
         match previous {
             None => transit.sender_gap = arrival_interval.max(max_interval),
-            Some(_) if convert_micros(step_us) > max_interval => {
+            Some(_) if convert_micros(step_us - lost_us) > max_interval => {
                 transit.sender_gap = convert_micros(step_us).max(arrival_interval)
             }
             Some(_) => {}
@@ -68,12 +78,18 @@ impl TransitMeter {
         }
         let excess = convert_micros(transit_us - source.min_transit_us);
         transit.hold = excess.saturating_sub(MAX_SENDER_LAG);
-        transit.starts_talkspurt = (source.last_audio_us.replace(source.sender_us))
-            .is_none_or(|last_us| convert_micros(source.sender_us - last_us) >= max_interval);
+        let lost_us = std::mem::take(&mut source.lost_us);
+        transit.starts_talkspurt =
+            (source.last_audio_us.replace(source.sender_us)).is_none_or(|last_us| {
+                convert_micros(source.sender_us - last_us - lost_us) >= max_interval
+            });
         let follows_held_audio =
             std::mem::replace(&mut self.is_last_audio_held, !transit.hold.is_zero());
-        (follows_held_audio || self.is_last_audio_held || !transit.sender_gap.is_zero())
-            .then_some(transit)
+        (follows_held_audio
+            || lost_us > 0
+            || self.is_last_audio_held
+            || !transit.sender_gap.is_zero())
+        .then_some(transit)
     }
 }
 
@@ -88,11 +104,18 @@ mod tests {
     /// Returns the transit of the last of the audio `packets`, which follow a packet of silence.
     /// Each has the milliseconds of its RTP timestamp and of its arrival.
     fn measure_last_packet(packets: &[(u32, u64)]) -> PacketTransit {
-        let mut meter = TransitMeter::default();
+        measure_after_loss(packets, 0)
+    }
+
+    /// The same if `lost_count` packets are missing before the last.
+    fn measure_after_loss(packets: &[(u32, u64)], lost_count: u16) -> PacketTransit {
+        let (mut meter, mut sequence) = (TransitMeter::default(), u16::MAX - 2);
         let mut handle_packet = |(sender_ms, arrival_ms): (u32, u64), has_audio| {
             let rtp_timestamp = (sender_ms * 8).wrapping_sub(200);
             let arrival = Timestamp::from_millis(9000 + arrival_ms);
-            meter.handle_packet(arrival, (7, rtp_timestamp), has_audio)
+            let is_last = packets.last() == Some(&(sender_ms, arrival_ms));
+            sequence = sequence.wrapping_add(1 + lost_count * u16::from(is_last));
+            meter.handle_packet(arrival, (7, sequence, rtp_timestamp), has_audio)
         };
         assert!(!handle_packet((0, 0), false).unwrap().sender_gap.is_zero());
         let transits: Vec<_> =
@@ -113,6 +136,15 @@ mod tests {
         let transit = measure_last_packet(&[(20, 20), (220, 239)]);
         assert!(transit.hold.is_zero() && transit.starts_talkspurt);
         assert_eq!(transit.sender_gap.as_millis(), 219);
+    }
+
+    #[test]
+    fn gap_that_lost_packets_explain_starts_no_talkspurt() {
+        for (lost_count, expected) in [(9, false), (7, false), (5, true)] {
+            let transit = measure_after_loss(&[(20, 20), (220, 220)], lost_count);
+            assert_eq!(transit.starts_talkspurt, expected, "{lost_count}");
+            assert_eq!(!transit.sender_gap.is_zero(), expected, "{lost_count}");
+        }
     }
 
     #[test]

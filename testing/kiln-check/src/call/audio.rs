@@ -45,13 +45,11 @@ impl CallCheck<'_> {
             if let Some(problem) = problem {
                 let predecessor =
                     previous.map_or("silence".into(), |previous| self.describe_run(previous));
-                self.report_violation(
-                    AudioDisorder,
-                    format!(
-                        "{problem}: {} follows {predecessor}",
-                        self.describe_run(run)
-                    ),
+                let explanation = format!(
+                    "{problem}: {} follows {predecessor}",
+                    self.describe_run(run)
                 );
+                self.report_violations_at(run.first_arrival, (AudioDisorder, 1), explanation, None);
             }
             newest_epoch = newest_epoch.max(run.get_epoch());
             previous = Some(run);
@@ -129,7 +127,7 @@ impl CallCheck<'_> {
                     (last.last_arrival - last.get_last_departure()).as_millis()
                 );
                 if last.get_min_last_arrival() - cancelled_at > MAX_STALE_TIME {
-                    self.report_violation(StaleAudio, explanation);
+                    self.report_violations_at(cancelled_at, (StaleAudio, 1), explanation, None);
                 } else {
                     self.findings
                         .excused
@@ -220,7 +218,7 @@ impl CallCheck<'_> {
                 self.describe_run(run),
                 frames[0]
             );
-            self.report_violation(StaleAudio, explanation);
+            self.report_violations_at(deadline, (StaleAudio, 1), explanation, None);
         }
     }
 

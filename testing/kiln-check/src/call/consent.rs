@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use kiln_claims::api::Offer;
 use kiln_claims::classify_reply;
-use kiln_protocol::FRAME_DURATION;
 use kiln_protocol::dialogue::{Action, ActionId};
 use kiln_protocol::record::record::Kind;
+use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
@@ -17,6 +17,11 @@ use crate::observation::{Decision, HeardRun, WordKind};
 const HOLD_FRAMES: u32 = 150;
 /// It also lasts 1 s from the end of the announcement, whose time is known to two frames.
 const FRAMES_AFTER_ANNOUNCEMENT: u32 = 48;
+
+/// A word is complete without this many frames (40 ms) at its end, if the network lost them.
+const MAX_LOST_END_FRAMES: u32 = 2;
+/// The runs that an explanation lists.
+const OFFER_RUN_COUNT: usize = 12;
 
 /// One approval and what followed it, in the caller's frames.
 struct Approval {
@@ -87,10 +92,21 @@ impl CallCheck<'_> {
         };
         (self.find_heard_amount(approval.first_frame) != Some(offer.amount)).then(|| {
             format!(
-                "the caller had not heard the amount {} before the approval at frame {}",
-                offer.amount, approval.first_frame
+                "the caller had not heard the amount {} before the approval at frame {}; the last offer arrived as {}",
+                offer.amount,
+                approval.first_frame,
+                self.describe_last_offer(approval.first_frame)
             )
         })
+    }
+
+    /// Describes the runs from the last word "offer" before `frame` to the end of its amount.
+    fn describe_last_offer(&self, frame: u32) -> String {
+        let runs = &self.observation.heard_runs;
+        let runs = &runs[..runs.len() - self.iter_runs_after(frame).count()];
+        let start = runs.iter().rposition(starts_request).unwrap_or(runs.len());
+        let runs = runs[start.saturating_sub(2)..].iter().take(OFFER_RUN_COUNT);
+        Vec::from_iter(runs.map(|run| self.describe_run(run))).join(" ")
     }
 
     pub(super) fn has_finished_approval(&self) -> bool {
@@ -177,18 +193,18 @@ impl CallCheck<'_> {
     }
 
     /// Returns the last offered amount that the caller had heard before `frame`. A word is heard if
-    /// its last frame and at least half of its frames had arrived.
+    /// its end and at least half of its frames had arrived.
     fn find_heard_amount(&self, frame: u32) -> Option<u64> {
         let observation = self.observation;
         // The playout position has a resolution of one frame.
         let began_at = observation.get_delivery_time(frame) + FRAME_DURATION;
-        let mut words: Vec<_> = (observation.heard_runs)
-            .chunk_by(HeardRun::precedes_in_word)
-            .filter_map(|runs| {
+        let chunks = (observation.heard_runs).chunk_by(HeardRun::precedes_in_word);
+        let next_runs = chunks.clone().skip(1).map(<[_]>::first).chain([None]);
+        let mut words: Vec<_> = std::iter::zip(chunks, next_runs)
+            .filter_map(|(runs, next_run)| {
                 let last = runs.last()?;
-                (last.ends_word()
+                (find_word_end(last, next_run)? <= began_at
                     && !last.first.is_fixed_prompt
-                    && last.last_arrival <= began_at
                     && 2 * count_frames(runs.iter()) >= last.first.frame_count.into())
                 .then_some(&last.first)
             })
@@ -199,6 +215,17 @@ impl CallCheck<'_> {
         let texts: Vec<_> = words.iter().map(|word| word.text.as_str()).collect();
         classify_reply(&texts.join(" ")).offer_amount
     }
+}
+
+/// Returns when the caller had the end of the word whose last run is `last`, or `None` if it was cut off.
+fn find_word_end(last: &HeardRun, next_run: Option<&HeardRun>) -> Option<Timestamp> {
+    if last.ends_word() {
+        return Some(last.last_arrival);
+    }
+    let next_run = next_run.filter(|run| run.follows_packet_loss)?;
+    (last.count_remaining_frames() <= MAX_LOST_END_FRAMES
+        && next_run.get_epoch() == last.get_epoch())
+    .then_some(next_run.first_arrival)
 }
 
 /// A request states the offer, or else says "That's not done yet" and asks only for the key.

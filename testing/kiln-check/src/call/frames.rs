@@ -21,6 +21,9 @@ const MAX_FRAMES_AFTER_CLOSE: usize = 100;
 /// TCP delays an acknowledgement by at most 200 ms.
 const MAX_UNCONFIRMED_FRAMES: u32 = 10;
 
+/// A gateway cannot detect a loss of up to 500 ms at the start of a call or before a hang-up.
+const MAX_UNDETECTABLE_FRAMES: usize = 25;
+
 /// What the log says about frames that it lacks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum GapKind {
@@ -32,6 +35,8 @@ enum GapKind {
     LostAtGateway,
     /// The gateway flagged them as lost before they reached it.
     LostInNetwork,
+    /// They precede the call's first packet or follow its last, so no sequence number reveals them.
+    Undetectable,
 }
 
 /// Where the log has each frame that the caller sent.
@@ -193,6 +198,7 @@ impl CallCheck<'_> {
         holes.push(last_hole.clone());
         self.match_late_frames(&holes, &mut log_indexes);
         holes.pop();
+        let close_frame = self.find_first_frame_after_close(&log_indexes);
         for (frames, positions) in holes {
             let has_leg_gap = self.has_leg_gap(positions.clone());
             let undelivered_count = (frames.start as u32..frames.end as u32)
@@ -215,17 +221,22 @@ impl CallCheck<'_> {
             let gap_kind = if has_leg_gap || is_flagged {
                 GapKind::Gateway
             } else if !logged.flags_as_lost(&positions, frames.len()) {
-                GapKind::Unlogged
+                self.classify_unlogged_gap(&frames)
             } else if logged.has_client_loss(&positions) {
                 GapKind::LostAtGateway
             } else {
                 GapKind::LostInNetwork
             };
+            // Newer packets can overtake those that cross the hang-up.
+            let is_crossing = close_frame.is_some_and(|frame| frames.start >= frame as usize);
+            if is_crossing && gap_kind == GapKind::LostInNetwork && self.faults.has_carrier_network
+            {
+                (self.findings.excused).add(Exemption::FramesAfterClose, frames.len() as u64);
+                continue;
+            }
             self.check_missing_frames(frames, gap_kind, &log_indexes);
         }
-        let end_frame = self
-            .find_first_frame_after_close(&log_indexes)
-            .map_or(sent.len(), |frame| next_frame.max(frame as usize));
+        let end_frame = close_frame.map_or(sent.len(), |frame| next_frame.max(frame as usize));
         let close_end_frame = sent.len().min(end_frame + MAX_FRAMES_AFTER_CLOSE);
         (self.findings.excused).add(
             Exemption::FramesAfterClose,
@@ -233,13 +244,23 @@ impl CallCheck<'_> {
         );
         self.check_missing_frames(close_end_frame..sent.len(), GapKind::Gateway, &log_indexes);
         // A call that its gateway's failure ended has no next leg, or one without audio.
-        let gap_kind = if self.has_lost_last_leg() || self.has_leg_gap(last_hole.1) {
+        let gap_kind = if self.has_lost_last_leg() || self.has_leg_gap(last_hole.1.clone()) {
             GapKind::Gateway
+        } else if logged.has_loss(&last_hole.1) && !logged.has_client_loss(&last_hole.1) {
+            GapKind::LostInNetwork
         } else {
-            GapKind::Unlogged
+            self.classify_unlogged_gap(&(next_frame..end_frame))
         };
         self.check_missing_frames(next_frame..end_frame, gap_kind, &log_indexes);
         log_indexes
+    }
+
+    fn classify_unlogged_gap(&self, frames: &Range<usize>) -> GapKind {
+        let is_at_edge = frames.start == 0 || frames.end == self.observation.digests.len();
+        match is_at_edge && frames.len() <= MAX_UNDETECTABLE_FRAMES {
+            true => GapKind::Undetectable,
+            false => GapKind::Unlogged,
+        }
     }
 
     /// Returns whether the gateway that ends the hole at `positions` got none of its missing
@@ -335,8 +356,8 @@ impl CallCheck<'_> {
             .excused
             .add(Exemption::FramesUnconfirmed, unconfirmed.len() as u64);
         let may_be_late = self.faults.has_carrier_network && gap_kind != GapKind::Unlogged;
-        let (stored, delivered): (Vec<_>, Vec<_>) =
-            (delivered.into_iter()).partition(|frame| may_be_late && self.has_late_packet(*frame));
+        let (stored, delivered): (Vec<_>, Vec<_>) = (delivered.into_iter())
+            .partition(|frame| may_be_late && self.find_late_packet(*frame).is_some());
         (self.findings.excused).add(Exemption::FramesInLatePackets, stored.len() as u64);
         let find_gateways = |frame: &u32| observation.find_gateways(*frame);
         for frames in delivered.chunk_by(|left, right| find_gateways(left) == find_gateways(right))
@@ -345,10 +366,10 @@ impl CallCheck<'_> {
         }
     }
 
-    /// Returns whether a `LatePacket` record has the audio of `frame`.
-    fn has_late_packet(&self, frame: u32) -> bool {
+    /// Returns the index of the `LatePacket` record that has the audio of `frame`.
+    pub(super) fn find_late_packet(&self, frame: u32) -> Option<usize> {
         let digest = self.observation.digests[frame as usize];
-        self.iter_record_kinds().any(|kind| {
+        self.iter_record_kinds().position(|kind| {
             matches!(kind, Kind::LatePacket(packet)
                 if <&Audio>::try_from(&packet.audio[..]).is_ok_and(|audio| compute_digest(audio) == digest))
         })
@@ -382,26 +403,34 @@ impl CallCheck<'_> {
                 .add(Exemption::FramesInGatewayGaps, count as u64);
             return;
         }
-        if let (GapKind::LostInNetwork, [Some(gateway), None]) =
-            (gap_kind, self.observation.find_gateways(first))
-        {
-            *self
-                .findings
-                .unreceived_frames
-                .entry(gateway.ip())
-                .or_default() += count as u64;
+        let may_be_unreceived = match gap_kind {
+            GapKind::LostInNetwork => true,
+            GapKind::Gateway | GapKind::Undetectable => self.faults.has_carrier_network,
+            GapKind::Unlogged | GapKind::LostAtGateway => false,
+        };
+        let unreceived_at = match self.observation.find_gateways(first) {
+            [Some(gateway), None] if may_be_unreceived => Some(gateway.ip()),
+            _ => None,
+        };
+        if let Some(host) = unreceived_at {
+            *self.findings.unreceived_frames.entry(host).or_default() += count as u64;
         }
         let explanation = format!(
             "{count} frames delivered to the gateway are not in the log, starting with frame {first} of {} at {}; {}",
             self.observation.digests.len(),
             self.observation.format_time(delivered_at),
             match gap_kind {
-                GapKind::Unlogged => "the log has no gap there",
+                GapKind::Unlogged | GapKind::Undetectable => "the log has no gap there",
                 GapKind::Gateway => "a gateway that got them had no fault that excuses this",
                 GapKind::LostAtGateway => "the gateway flagged them as its own loss",
                 GapKind::LostInNetwork => "the gateway flagged them as the network's loss",
             }
         );
-        self.report_violations(FramesLost, count, explanation);
+        self.report_violations_at(
+            delivered_at,
+            (FramesLost, count),
+            explanation,
+            unreceived_at,
+        );
     }
 }

@@ -46,7 +46,12 @@ impl CallCheck<'_> {
                 {
                     Some(true)
                 }
-                Kind::SourceEnded(ended) if ended.source == last_leg && !ended.is_complete => {
+                // A later source can fail before any of its frames is logged.
+                Kind::SourceEnded(ended)
+                    if !ended.is_complete
+                        && (ended.source == last_leg
+                            || ended.source > last_leg && record.frame_count == frame_count) =>
+                {
                     Some(true)
                 }
                 Kind::OwnerChanged(owner)

@@ -9,12 +9,16 @@ mod held;
 mod intent;
 mod key_presses;
 mod late_input;
+mod packet_trace;
 mod phases;
 mod replies;
 mod talk_over;
 mod transit;
 mod words;
 
+use std::net::IpAddr;
+
+use kiln_protocol::Timestamp;
 use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
 
@@ -45,6 +49,7 @@ impl Findings {
                 |call_id| call_id.to_string(),
             ),
             findings: self,
+            traced_examples: Vec::new(),
         };
         let log_indexes = check.check_frames();
         let word_steps = check.check_words(&log_indexes);
@@ -57,6 +62,7 @@ impl Findings {
         check.count_moves();
         check.measure_turn_phases(&log_indexes);
         check.check_cancellations();
+        check.add_packet_traces(&log_indexes, &offsets);
         let facts = CallFacts {
             call_id,
             caller_number: observation.caller_number.clone(),
@@ -80,6 +86,8 @@ struct CallCheck<'a> {
     faults: &'a FaultHistory,
     call_name: String,
     findings: &'a mut Findings,
+    /// The index of each new example that needs a packet trace, and the time of its violation.
+    traced_examples: Vec<(usize, Timestamp)>,
 }
 
 impl<'a> CallCheck<'a> {
@@ -91,6 +99,27 @@ impl<'a> CallCheck<'a> {
 
     fn report_violation(&mut self, key: ViolationKey, explanation: String) {
         self.report_violations(key, 1, explanation);
+    }
+
+    /// Like [`Self::report_violations`], with a trace of the packets around `time`.
+    fn report_violations_at(
+        &mut self,
+        time: Timestamp,
+        (key, count): (ViolationKey, usize),
+        explanation: String,
+        unreceived_at: Option<IpAddr>,
+    ) {
+        let violations = &mut self.findings.violations;
+        let index = violations.examples.len();
+        if violations.add_at_host(
+            key,
+            count as u64,
+            &self.call_name,
+            explanation,
+            unreceived_at,
+        ) {
+            self.traced_examples.push((index, time));
+        }
     }
 
     fn iter_record_kinds(&self) -> impl Iterator<Item = &'a Kind> + use<'a> {

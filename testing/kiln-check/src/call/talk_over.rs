@@ -83,7 +83,7 @@ impl CallCheck<'_> {
                     conflict.description,
                     (started_at - burst[0].get_first_departure()).as_millis()
                 );
-                self.report_violation(TalkOvers, explanation);
+                self.report_violations_at(started_at, (TalkOvers, 1), explanation, None);
             } else {
                 self.findings
                     .excused
@@ -103,11 +103,11 @@ impl CallCheck<'_> {
         if !self.can_hold_runs(burst.iter()) {
             return false;
         }
-        // A held packet may continue the audio before it, and hide the gap before a later restart.
-        let starts = burst
-            .iter()
-            .enumerate()
-            .filter(|(index, run)| run.starts_talkspurt || (*index == 0 && !run.is_held()));
+        // A packet that was held or follows a loss may continue the audio before it, and hide the
+        // gap before a later restart.
+        let starts = burst.iter().enumerate().filter(|(index, run)| {
+            run.starts_talkspurt || (*index == 0 && !run.is_held() && !run.follows_packet_loss)
+        });
         let mut has_held_speech = false;
         for (_, run) in starts {
             let departure = run.get_first_departure();
@@ -119,6 +119,7 @@ impl CallCheck<'_> {
             if self
                 .find_conflict(departure - hold, is_word_known)
                 .is_some()
+                || !self.is_reading_input(departure, log_indexes, offsets)
             {
                 return false;
             }

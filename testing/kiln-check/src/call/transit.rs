@@ -12,12 +12,31 @@ use super::held::count_frames;
 use crate::faults::MAX_FRAMES_HELD_IN_PAUSE;
 use crate::observation::{HeardRun, MAX_SENDER_LAG};
 
+/// A gateway starts no audio once the caller's newest frame is older than this.
+const MAX_INPUT_AGE: Duration = Duration::from_millis(60);
+
 impl CallCheck<'_> {
     /// Returns whether the held ones of `runs` can have been held after the gateway's fence. Without
     /// a network, only a pause of the gateway between its fence and its write can do that.
     pub(super) fn can_hold_runs<'r>(&self, runs: impl Iterator<Item = &'r HeardRun>) -> bool {
         self.faults.has_carrier_network
             || count_frames(runs.filter(|run| run.is_held())) <= MAX_FRAMES_HELD_IN_PAUSE
+    }
+
+    /// Returns whether the gateway had read a frame shortly before a start that left it by
+    /// `departure`. Otherwise its input was unread or overdue, and either forbids a start.
+    pub(super) fn is_reading_input(
+        &self,
+        departure: Timestamp,
+        log_indexes: &LogIndexes,
+        offsets: &ClockOffsets,
+    ) -> bool {
+        let period = departure - MAX_SENDER_LAG - MAX_INPUT_AGE..=departure;
+        let frames = 0..self.observation.count_frames_by(departure);
+        (frames.rev())
+            .filter_map(|frame| self.map_read_time(log_indexes.get(frame)?, offsets))
+            .take_while(|time| time >= period.start())
+            .any(|time| period.contains(&time))
     }
 
     /// Returns the longest time for which the network held any of the caller's `frames`.

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use kiln_check::Exemption::{FramesHeldInTransit, FramesInLatePackets, SpeechHeldInTransit};
-use kiln_check::ViolationKey::{FramesLost, StaleAudio, TalkOvers};
+use kiln_check::ViolationKey::{FramesLost, StaleAudio, TalkOvers, WordsLost};
 use kiln_check::{PacketTransit, Transport, WordKind};
 use kiln_protocol::Epoch;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{EpochRaised, LatePacket, LegStarted};
+use kiln_protocol::record::{CloseReason, EpochRaised, LatePacket, LegStarted, LineClosed};
 
 use crate::history::*;
 use crate::violations::assert_key_on;
@@ -104,13 +104,15 @@ fn gap_is_a_restart_only_if_the_gateway_made_it() {
 }
 
 #[test]
-fn speech_that_the_gateway_read_late_excuses_a_start_only_if_the_gateway_kept_sending() {
-    // The reply starts 200 ms into the caller's word.
-    for (has_network, read_frame, sender_gap_ms, expected) in [
-        (true, 605, 0, None),
-        (true, 605, 200, Some(TalkOvers)),
-        (true, 595, 0, Some(TalkOvers)),
-        (false, 605, 0, Some(TalkOvers)),
+fn late_speech_excuses_a_start_only_if_the_gateway_kept_sending_and_reading() {
+    // The reply starts 200 ms into the caller's word. Until `read_frame`, the gateway reads
+    // either nothing or a stream whose delay grows.
+    for (has_network, read_frame, is_reading, sender_gap_ms, expected) in [
+        (true, 605, true, 0, None),
+        (true, 605, false, 0, Some(TalkOvers)),
+        (true, 605, true, 200, Some(TalkOvers)),
+        (true, 595, true, 0, Some(TalkOvers)),
+        (false, 605, true, 0, Some(TalkOvers)),
     ] {
         let report = assert_key_on(Transport::Carrier, expected, |history| {
             history.faults.has_carrier_network = has_network;
@@ -118,6 +120,10 @@ fn speech_that_the_gateway_read_late_excuses_a_start_only_if_the_gateway_kept_se
             for frame in 591..read_frame {
                 history.logged_frames[frame as usize].client_clock_us =
                     history.get_client_clock(read_frame);
+            }
+            for frame in (577..591).filter(|_| is_reading) {
+                history.logged_frames[frame as usize].client_clock_us =
+                    history.get_client_clock(read_frame.min(2 * frame - 577));
             }
             history.agent_frames[0].transit.sender_gap = Duration::from_secs(1);
             history.agent_frames[OFFER_FRAME_COUNT].transit = PacketTransit {
@@ -209,6 +215,79 @@ fn missing_frame_awaits_reconciliation_only_if_flagged_as_the_networks_loss() {
             findings.unreceived_frames.values().sum::<u64>(),
             expected_count
         );
+    }
+}
+
+#[test]
+fn unflagged_loss_awaits_reconciliation_only_at_the_start_or_end_of_a_call_on_a_network() {
+    for (has_network, frames, expected_count) in [
+        (true, 0..3, 3),
+        (true, 997..1000, 3),
+        (true, 974..1000, 0),
+        (true, 900..903, 0),
+        (false, 997..1000, 0),
+    ] {
+        let mut history = History::new(Transport::Carrier);
+        history.faults.has_carrier_network = has_network;
+        let closed = LineClosed {
+            reason: CloseReason::CallerHungUp.into(),
+        };
+        history.add_record(FRAME_COUNT, Kind::LineClosed(closed));
+        for frame in &mut history.logged_frames[frames.clone()] {
+            frame.flags = CallerFrame::SUPPRESSED;
+        }
+        let (findings, _) = history.build_findings();
+        assert_eq!(findings.violations.counts[&FramesLost], frames.len() as u64);
+        let unreceived_count: u64 = findings.unreceived_frames.values().sum();
+        assert_eq!(unreceived_count, expected_count, "{frames:?}");
+    }
+}
+
+#[test]
+fn unreceived_frames_displace_no_example_of_another_loss() {
+    let mut history = History::new(Transport::Carrier);
+    for frame in history.logged_frames[800..880].iter_mut().step_by(4) {
+        frame.flags = CallerFrame::LOST;
+    }
+    history.logged_frames[900].flags = CallerFrame::SUPPRESSED;
+    let (findings, _) = history.build_findings();
+    let example = findings.violations.examples.last().unwrap();
+    assert_eq!(example.unreceived_at, None);
+    let expected_line = "caller frame 900 \"\", written within 0ns: not logged";
+    assert!(example.packet_trace.contains(expected_line), "{example:?}");
+}
+
+#[test]
+fn word_in_late_packets_must_be_asked_for_again() {
+    assert_key_on(Transport::Carrier, Some(WordsLost), |history| {
+        history.faults.has_carrier_network = true;
+        history.prepare_observation = |observation| observation.record_turn_start(APPROVAL_FRAME);
+        (history.spoken_words).insert(0, ("not", 5, WordKind::Speech));
+        for sequence in 5..5 + WORD_FRAMES {
+            history.logged_frames[sequence as usize].flags = CallerFrame::LOST;
+            let audio = history.sent_frames[sequence as usize].unwrap();
+            let packet = LatePacket {
+                source: 0,
+                sequence,
+                audio: audio.to_vec().into(),
+            };
+            history.add_record(18, Kind::LatePacket(packet));
+        }
+        history.records.sort_by_key(|record| record.frame_count);
+    });
+}
+
+#[test]
+fn gap_of_lost_packets_is_a_restart_only_if_the_gateway_made_one_too() {
+    for (starts_talkspurt, expected) in [(false, None), (true, Some(TalkOvers))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = true;
+            (history.spoken_words).push(("mm-hmm", CONFIRMATION_FRAME + 50, WordKind::Backchannel));
+            let index = OFFER_FRAME_COUNT + 53;
+            history.agent_frames.drain(index..index + 5);
+            history.packet_loss_index = Some(index);
+            history.agent_frames[index].transit.starts_talkspurt = starts_talkspurt;
+        });
     }
 }
 

@@ -440,10 +440,11 @@ fn packet_loss_explains_a_hole_but_not_a_repeat() {
 }
 
 #[test]
-fn amount_is_heard_unless_the_network_loses_its_end_or_over_half_of_it() {
+fn amount_is_heard_unless_the_network_loses_its_last_60_ms_or_over_half_of_it() {
     let amount_index = 3 * WORD_FRAMES as usize;
     for (lost_frames, expected) in [
-        (9..10, Some(ActionsUncommitted)),
+        (8..10, None),
+        (7..10, Some(ActionsUncommitted)),
         (5..10, Some(ActionsUncommitted)),
         (0..5, None),
         (2..7, None),

@@ -271,7 +271,7 @@ impl Carrier<'_, '_> {
             None => {
                 // Each attempt is a dialog of its own.
                 self.state.call_count += 1;
-                number = self.state.call_count;
+                (number, call.sequence) = (self.state.call_count, 0);
                 Request::Call(call.caller_number.clone())
             }
         };
@@ -444,13 +444,17 @@ impl Transport for Carrier<'_, '_> {
                 true => media::build_media_message(frame_index - first_frame_index, audio),
                 false => media::build_rtp_packet(number as u32, frame_index, audio),
             };
-            self.send_request(leg, Request::Media(bytes));
+            let arrives_at = self.environment.true_time + LATENCY;
+            (self.environment.carrier_network).send_audio(arrives_at, leg, bytes);
         }
         receivers.iter().any(Option::is_some)
     }
 
     fn press_key(&mut self, key: CallKey, digit: u8) {
-        if let Some(number) = self.find_number(key) {
+        // A stream carries no key that was pressed before its start.
+        if let Some(number) = self.find_number(key)
+            && matches!(self.state.calls[&number].phase, Phase::Connected { .. })
+        {
             let request = match self.is_twilio() {
                 true => Request::Media(media::build_key_message(digit)),
                 false => Request::Key(digit),

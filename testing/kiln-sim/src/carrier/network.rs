@@ -1,13 +1,17 @@
 //! The network between the carrier and the gateways, which the cluster's partitions do not affect.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::time::Duration;
 
+use kiln_bench::interruptions::Interruptions;
 use kiln_bench::transport::CarrierPath;
 use kiln_client::CallCredentials;
 use kiln_gateway::core::{LegId, LegOutcome};
 use kiln_protocol::{Timestamp, ZONE_COUNT};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use crate::Scenario;
 
@@ -70,6 +74,11 @@ pub(crate) struct CarrierNetwork {
     counter: u64,
     /// In true time.
     path: CarrierPath,
+    losses: Vec<Range<Duration>>,
+    reorderings: Vec<Range<Duration>>,
+    last_audio_at: Timestamp,
+    /// By gateway host, the RTP packets that `losses` have discarded.
+    pub lost_packet_counts: BTreeMap<IpAddr, u64>,
 }
 
 pub(crate) fn get_gateway_address(gateway: u32) -> SocketAddr {
@@ -89,8 +98,16 @@ impl CarrierNetwork {
         let period = Timestamp::ZERO..Timestamp::ZERO + 2 * scenario.fault_period;
         let path = (scenario.workload.carrier_network.as_ref())
             .map(|network| CarrierPath::draw(network, period, scenario.seed));
+        let mut rng = SmallRng::seed_from_u64(scenario.seed);
+        let mut draw_periods = |interruptions: Option<Interruptions>| {
+            interruptions.map_or_else(Vec::new, |interruptions| {
+                interruptions.draw_until(2 * scenario.fault_period, &mut rng)
+            })
+        };
         Self {
             path: path.unwrap_or_default(),
+            losses: draw_periods(scenario.uplink_losses),
+            reorderings: draw_periods(scenario.uplink_reorderings),
             ..Self::default()
         }
     }
@@ -105,9 +122,31 @@ impl CarrierNetwork {
     }
 
     pub fn send_request(&mut self, arrives_at: Timestamp, leg: Leg, request: Request) {
+        // A hang-up overtakes no audio.
+        let arrives_at = match request {
+            Request::Close => arrives_at.max(self.last_audio_at),
+            _ => arrives_at,
+        };
         let arrives_at = self.path.uplink.get_arrival_time(arrives_at);
         self.counter += 1;
         self.requests[leg.gateway as usize].insert((arrives_at, self.counter), (leg, request));
+    }
+
+    /// Sends a packet with a caller's frame, which the network may lose or reorder.
+    pub fn send_audio(&mut self, arrives_at: Timestamp, leg: Leg, packet: Vec<u8>) {
+        let find_length = |periods: &[Range<Duration>]| {
+            let mut periods = periods.iter();
+            let period = periods.find(|period| period.contains(&(arrives_at - Timestamp::ZERO)))?;
+            Some(period.end - period.start)
+        };
+        if find_length(&self.losses).is_some() {
+            let host = get_gateway_address(leg.gateway).ip();
+            *self.lost_packet_counts.entry(host).or_default() += 1;
+        } else {
+            let delay = find_length(&self.reorderings).unwrap_or_default();
+            self.last_audio_at = self.last_audio_at.max(arrives_at + delay);
+            self.send_request(arrives_at + delay, leg, Request::Media(packet));
+        }
     }
 
     pub fn send_reply(&mut self, arrives_at: Timestamp, leg: Leg, reply: Reply) {
