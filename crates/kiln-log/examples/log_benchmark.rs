@@ -15,7 +15,8 @@ use clap::Parser;
 use hdrhistogram::Histogram;
 use kiln_archive::Archive;
 use kiln_log::{
-    CallHandle, Claim, Flush, ReplicaId, ReplicaSettings, Writer, WriterEvent, WriterSettings,
+    CallHandle, Claim, Flush, LogReader, ReplicaId, ReplicaSettings, Writer, WriterEvent,
+    WriterSettings,
 };
 use kiln_net::{ClusterAccess, Event, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::frame::CallerFrame;
@@ -53,6 +54,11 @@ struct Arguments {
     /// Stop the writers and replicas of zone 0 at this multiple of 5 s; its replicas restart 5 s later
     #[arg(long)]
     kill_zone_at_s: Option<u64>,
+    /// Threads that read random calls from this time on; with a long part interval, from the disks
+    #[arg(long, default_value_t = 0)]
+    readers: u32,
+    #[arg(long, default_value_t = 30)]
+    read_at_s: u64,
 }
 
 struct Shared {
@@ -354,6 +360,19 @@ fn recycle_packs(archive: &Archive) -> Result<()> {
     Ok(())
 }
 
+fn read_random_calls(reader: &LogReader, call_ids: &[CallId], shared: &Shared) -> Result<()> {
+    loop {
+        let start = read_clock();
+        let result = reader.read_call(call_ids[rand::random_range(..call_ids.len())]);
+        let name = if result.is_ok() {
+            "read"
+        } else {
+            "failed read"
+        };
+        shared.record_latency(name, read_clock() - start);
+    }
+}
+
 fn build_archive_settings(directory: &Path) -> kiln_archive::Settings {
     kiln_archive::Settings {
         directory: directory.join("archive"),
@@ -422,6 +441,7 @@ fn main() -> Result<()> {
         spawn_thread("writer", move || run_writer(index, shared))?;
     }
     let archive = Archive::open(&build_archive_settings(directory.path()))?;
+    let reader = Arc::new(LogReader::new(&shared.cluster, archive.clone()));
     spawn_thread("check", move || recycle_packs(&archive))?;
     let mut previous_times = BTreeMap::new();
     let mut previous_counters = BTreeMap::new();
@@ -472,9 +492,20 @@ fn main() -> Result<()> {
         for (name, histogram) in std::mem::take(&mut *shared.histograms.lock().unwrap()) {
             let [p50, p99, p999] = [0.5, 0.99, 0.999]
                 .map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
-            print!("       {name} p50/p99/p99.9 {p50:.1}/{p99:.0}/{p999:.0} ms");
+            let count = histogram.len();
+            print!("       {count} {name} p50/p99/p99.9 {p50:.1}/{p99:.0}/{p999:.0} ms");
         }
         println!();
+        if elapsed_s == shared.arguments.read_at_s && shared.arguments.readers > 0 {
+            let calls = reader.list_live_calls()?.calls;
+            let call_ids: Arc<[CallId]> = calls.iter().map(|call| call.call_id).collect();
+            for _ in 0..shared.arguments.readers {
+                let (reader, call_ids, shared) = (reader.clone(), call_ids.clone(), shared.clone());
+                spawn_thread("reader", move || {
+                    read_random_calls(&reader, &call_ids, &shared)
+                })?;
+            }
+        }
         for (replica, member) in replicas
             .iter_mut()
             .zip(&shared.cluster.seeds)

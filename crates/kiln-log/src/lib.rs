@@ -7,6 +7,7 @@
 //! The state machines do no I/O. They exchange encoded messages over connections that deliver in
 //! order or close.
 
+mod call_log;
 mod chunk;
 mod crash_file;
 mod driver;
@@ -25,10 +26,11 @@ mod writer;
 
 use std::fmt;
 
+pub use call_log::CallLog;
 pub use driver::{RunError, Settings, check_not_retired, run};
 pub use kiln_archive::LoggedRecord;
 use kiln_protocol::frame::CallerFrame;
-pub use reader::{CallLog, LiveCall, LiveCalls, LogReader, ReadError};
+pub use reader::{LiveCall, LiveCalls, LogReader, ReadError};
 pub use replica::{CrashRecordUpdate, Replay, Replica, ReplicaSettings, ReplicaStatistics};
 pub use wire::ProtocolError;
 pub use writer::{

@@ -118,7 +118,8 @@ impl ReplicaStatus {
 
     /// Whether the replica can be expected to archive its share of the calls.
     pub fn is_archiving(&self) -> bool {
-        self.is_serving() || self.is_busy || self.is_uploading_backlog
+        (self.is_serving() || self.is_busy || self.is_uploading_backlog)
+            && !self.is_yielding_uploads()
     }
 
     pub fn check_sender(&self, expected: ReplicaId) -> Result<(), ProtocolError> {

@@ -38,7 +38,8 @@ impl Replica {
             } else if can_catch_up {
                 let blocks_quorum = header.is_retransmission()
                     || (matches!(rejected.run.payload, Payload::TermStart(_))
-                        && !replica.is_group_busy(now));
+                        && !replica.is_group_busy(now)
+                        && !replica.yielding.is_behind(now));
                 let priority = if blocks_quorum {
                     Priority::Urgent
                 } else {

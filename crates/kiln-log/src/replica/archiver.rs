@@ -65,6 +65,14 @@ pub(super) struct Rank {
     pub follows_backlog: bool,
 }
 
+impl Rank {
+    /// The rank of a replica that uploads nothing.
+    pub const YIELDING: Self = Self {
+        index: REPLICA_COUNT as u32 - 1,
+        follows_backlog: true,
+    };
+}
+
 /// What a round of archiving depends on.
 pub(super) struct Conditions {
     pub part_interval: Duration,
@@ -106,6 +114,8 @@ pub(super) struct Archiver {
     waiting_since: Option<Timestamp>,
     /// A call for which this replica ranks first has evicted data.
     has_backlog: bool,
+    /// The mean unarchived audio of the calls for which this replica ranks first.
+    upload_lag: Option<Duration>,
     /// As in the latest [`Conditions`].
     pub is_deferring: bool,
     /// No upload has had a response since the last counted timeout.
@@ -147,6 +157,12 @@ impl Archiver {
             .is_some();
         self.has_timed_out |= is_timeout;
         is_timeout
+    }
+
+    /// Returns `None` if the replica has no such call, or the lag does not show its own speed.
+    pub fn get_upload_lag(&self) -> Option<Duration> {
+        self.upload_lag
+            .filter(|_| !self.is_stalled() && !self.is_deferring)
     }
 
     pub fn is_failing(&self) -> bool {
@@ -223,6 +239,7 @@ impl Archiver {
         };
         let (mut due_calls, mut backlog_calls) = (Vec::new(), Vec::new());
         self.has_backlog = false;
+        let (mut own_call_count, mut own_frame_count) = (0, 0);
         for (&call_id, call) in &calls.awake {
             let log = &call.log;
             let Rank {
@@ -240,6 +257,10 @@ impl Archiver {
             let is_due = is_closing || now >= call.archived_at + part_delay;
             // A recovered call can hold a whole part although its timer has just started.
             let unarchived_count = log.frames.end().saturating_sub(log.archived_frame_count());
+            if rank == 0 && unarchived_count > 0 {
+                own_call_count += 1;
+                own_frame_count += u64::from(unarchived_count);
+            }
             if !is_due && FRAME_DURATION * unarchived_count < part_delay {
                 continue;
             }
@@ -256,6 +277,8 @@ impl Archiver {
                 }));
             }
         }
+        self.upload_lag = (own_frame_count.checked_div(own_call_count))
+            .map(|count| FRAME_DURATION * count as u32);
         (due_calls, backlog_calls)
     }
 

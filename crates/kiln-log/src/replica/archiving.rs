@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiln_archive::{Request, Response};
 use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
 
-use super::archiver::{ArchiveJob, Conditions};
+use super::archiver::{ArchiveJob, Conditions, Rank};
 use super::backlog::{MAX_LOADED_CALLS, compute_span_bytes};
 use super::catch_up::Priority;
 use super::{Phase, Replica};
@@ -96,7 +96,10 @@ impl Replica {
                 && !self.archiver.is_remote
                 && usage.used_bytes < usage.quota_bytes / 4 * 3,
             part_interval: Duration::from_millis(self.settings.part_interval_ms),
-            ranks: std::array::from_fn(|first_slot| self.peers.compute_rank(first_slot, now)),
+            ranks: match self.yielding.is_yielding_uploads(now) {
+                true => [Rank::YIELDING; REPLICA_COUNT],
+                false => std::array::from_fn(|first_slot| self.peers.compute_rank(first_slot, now)),
+            },
             is_group_busy: self.is_group_busy(now),
         };
         let backlog_calls = self

@@ -7,6 +7,7 @@
 //! The runs of all calls are interleaved, so a backlog is loaded in the journal's order, one *span*
 //! of addresses at a time. That reads the journal once, sequentially.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -29,6 +30,9 @@ const CLOSED_CALL_RESIDENCE: Duration = Duration::from_secs(3);
 const IDLE_CALL_RESIDENCE: Duration = Duration::from_secs(15);
 /// Further requests for evicted data are dropped, and their senders repeat them.
 const MAX_WAITING_REQUESTS: usize = 64;
+const MAX_QUEUED_FETCHES: usize = 4096;
+/// A fetch can take thousands of disk reads. Takeovers and uploads wait for at most this many.
+const MAX_FETCH_LOADS: usize = 2;
 /// What a call appends in about 2 s. A span is the next power of two above that for all calls.
 const SPAN_BYTES_PER_CALL: u64 = 24_000;
 const MIN_SPAN_BYTES: u64 = 16 << 20;
@@ -60,6 +64,8 @@ struct Load {
 #[derive(Default)]
 pub(super) struct Loader {
     loads: FxHashMap<u64, Load>,
+    /// The fetches that wait for their turn: the peers', and then the readers'.
+    queued_fetches: [VecDeque<(ConnectionId, Fetch)>; 2],
     next_id: u64,
     /// The end of the latest span of the current backlog.
     span_end_address: u64,
@@ -152,7 +158,19 @@ impl Loader {
             return false;
         }
         let is_repeated = self.loads.values().any(|load| load.request == request);
-        if !is_repeated && (request.is_none() || self.loads.len() < MAX_WAITING_REQUESTS) {
+        if is_repeated {
+            return true;
+        }
+        if let Some(WaitingRequest::Fetch(connection, fetch)) = request
+            && !self.can_load_fetch()
+        {
+            let queue = &mut self.queued_fetches[usize::from(fetch.incarnation.is_none())];
+            if queue.len() < MAX_QUEUED_FETCHES && !queue.contains(&(connection, fetch)) {
+                queue.push_back((connection, fetch));
+            }
+        } else if !matches!(request, Some(WaitingRequest::Read(..)))
+            || self.loads.len() < MAX_WAITING_REQUESTS
+        {
             let (items, reads) = evicted
                 .map(|(item, extents)| (item, disk.addresses.build_read(extents, item.1.checksum)))
                 .unzip();
@@ -161,6 +179,24 @@ impl Loader {
             self.loads.insert(self.next_id, Load { items, request });
         }
         true
+    }
+
+    fn can_load_fetch(&self) -> bool {
+        let is_fetch = |load: &&Load| matches!(load.request, Some(WaitingRequest::Fetch(..)));
+        self.loads.values().filter(is_fetch).count() < MAX_FETCH_LOADS
+    }
+
+    /// Returns the next queued fetch, if its turn has come.
+    pub fn poll_fetch(&mut self) -> Option<(ConnectionId, Fetch)> {
+        let index = (self.queued_fetches.iter()).position(|queue| !queue.is_empty())?;
+        self.can_load_fetch()
+            .then(|| self.queued_fetches[index].pop_front())?
+    }
+
+    pub fn cancel_fetches(&mut self, closed_connection: ConnectionId) {
+        for queue in &mut self.queued_fetches {
+            queue.retain(|(connection, _)| *connection != closed_connection);
+        }
     }
 
     /// Restores the data of a completed read, and returns the request that waited for it.

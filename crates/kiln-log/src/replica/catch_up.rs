@@ -19,6 +19,8 @@ use crate::stored_log::{Rejection, StoredLog};
 use crate::wire::{Body, CallState, Fetch, FetchReply, OpenTurn};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a throttled job whose peer answers other fetches. That peer has queued it for its disk.
+const QUEUED_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The limits on jobs that are waiting for a peer.
 const MAX_URGENT_JOBS: usize = 512;
 const MAX_THROTTLED_JOBS: usize = 64;
@@ -45,7 +47,7 @@ pub(super) enum Priority {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Queued,
-    Fetching { deadline: Timestamp },
+    Fetching { sent_at: Timestamp },
     CheckingTombstone { request_id: u64 },
 }
 
@@ -78,6 +80,8 @@ pub(super) struct CatchUp {
     /// Indexed by priority. An entry whose job is no longer queued is skipped.
     queues: [VecDeque<CallId>; 3],
     fetching_count: usize,
+    /// When each peer last answered a fetch.
+    replied_at: [Timestamp; PEER_COUNT],
     throttled_until: Timestamp,
     is_throttled: bool,
     /// A decaying maximum of the sizes of replies.
@@ -91,6 +95,10 @@ impl CatchUp {
         } else {
             Timestamp::MAX
         }
+    }
+
+    pub fn count_jobs(&self) -> usize {
+        self.jobs.len()
     }
 
     pub fn cancel_job(&mut self, call_id: CallId) {
@@ -111,8 +119,25 @@ impl CatchUp {
     /// Whatever requested an expired job requests it again.
     pub fn cancel_expired_jobs(&mut self, now: Timestamp) {
         let job_count = self.jobs.len();
-        self.jobs
-            .retain(|_, job| !matches!(job.stage, Stage::Fetching { deadline } if now >= deadline));
+        self.jobs.retain(|_, job| {
+            let Stage::Fetching { sent_at } = job.stage else {
+                return true;
+            };
+            let is_queued = job.priority != Priority::Urgent
+                && job
+                    .replies
+                    .iter()
+                    .zip(self.replied_at)
+                    .all(|(reply, replied_at)| {
+                        *reply != PeerReply::Awaited || now < replied_at + FETCH_TIMEOUT
+                    });
+            now < sent_at
+                + if is_queued {
+                    QUEUED_FETCH_TIMEOUT
+                } else {
+                    FETCH_TIMEOUT
+                }
+        });
         self.fetching_count -= job_count - self.jobs.len();
     }
 }
@@ -213,6 +238,7 @@ impl Replica {
             return Ok(());
         };
         let call_id = reply.call_id;
+        self.catch_up.replied_at[peer_index] = now;
         self.charge_throttle(byte_count, now);
         if reply.is_archived {
             self.drop_archived_calls(vec![call_id]);
@@ -362,13 +388,8 @@ impl Replica {
             }
         }
         if job.replies.contains(&PeerReply::Awaited) {
-            self.catch_up.insert_job(
-                call_id,
-                job,
-                Stage::Fetching {
-                    deadline: now + FETCH_TIMEOUT,
-                },
-            );
+            self.catch_up
+                .insert_job(call_id, job, Stage::Fetching { sent_at: now });
         } else if job.replies.contains(&PeerReply::Untrusted) {
             // The replicas that held the close record may have dropped the call since.
             let request = kiln_archive::Request::HasManifest(call_id);

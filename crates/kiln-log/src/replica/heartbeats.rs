@@ -1,5 +1,7 @@
 //! Heartbeats, incarnation sets and the listing of the calls to recover.
 
+use std::time::Duration;
+
 use kiln_liveness::MIN_NODE_LIMIT;
 use kiln_protocol::{ConnectionId, Timestamp};
 
@@ -10,6 +12,8 @@ use crate::wire::{Body, CallList, ListCalls, ReplicaStatus, WriterHello};
 
 /// The least journal bytes of one call in one millisecond: caller frames, run headers and records.
 const CALL_BYTES_PER_MS: u64 = 9;
+/// A replica that has to copy more than one in this many calls is behind.
+const BEHIND_CALL_DIVISOR: usize = 8;
 
 impl Replica {
     /// Registers the connection that the driver dialled to the peer in `slot`.
@@ -58,6 +62,9 @@ impl Replica {
         status: &ReplicaStatus,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
+        if self.peers.have_all_been_silent(now) {
+            self.record_absence(now);
+        }
         if self.peers.record_status(status, now)? {
             // It may get no heartbeats, because this replica dials one machine for each slot.
             self.outbox
@@ -144,10 +151,31 @@ impl Replica {
         }));
     }
 
+    fn record_absence(&mut self, now: Timestamp) {
+        let part_interval = Duration::from_millis(self.settings.part_interval_ms);
+        self.yielding.record_absence(now + part_interval);
+    }
+
+    /// Decides whether the peers do this replica's background work.
+    pub(super) fn update_yielding(&mut self, now: Timestamp) {
+        if self.catch_up.count_jobs() > 1 + self.calls.len() / BEHIND_CALL_DIVISOR {
+            self.record_absence(now);
+        }
+        if !self.peers.has_archiving_peer(now) {
+            self.yielding = Default::default();
+        }
+        let part_interval = Duration::from_millis(self.settings.part_interval_ms);
+        let lags = (self.archiver.get_upload_lag()).zip(self.peers.find_lowest_upload_lag(now));
+        self.yielding.record_upload_lags(lags, part_interval, now);
+    }
+
     pub(super) fn send_heartbeats(&mut self, now: Timestamp) {
         self.has_complete_journal = self.is_complete();
         self.announce_status(now);
-        self.send_to_peers(Body::Status(self.announced_status.clone()));
+        self.send_to_peers(Body::Status(ReplicaStatus {
+            upload_lag_ms: (self.archiver.get_upload_lag()).map(|lag| lag.as_millis() as u32),
+            ..self.announced_status.clone()
+        }));
     }
 
     pub(super) fn send_to_peers(&mut self, body: Body) {
@@ -191,6 +219,7 @@ impl Replica {
         let is_serving = self.phase == Phase::Running && !self.disk.is_stalled();
         let is_ready = self.is_ready();
         let load = self.call_limit.compute_load();
+
         ReplicaStatus {
             call_limit: load.map(|load| load.limit),
             is_full: load.map(|load| load.compute_headroom() == 0),
@@ -201,6 +230,8 @@ impl Replica {
                 .then_some(true),
             agent_audio_timeout_ms: Some(self.compute_agent_audio_timeout_ms()),
             is_deferring_uploads: self.archiver.is_deferring.then_some(true),
+            is_yielding_uploads: self.yielding.is_yielding_uploads(now).then_some(true),
+            upload_lag_ms: None,
             group: self.id.group.into(),
             slot: self.id.slot.into(),
             incarnation: self.incarnation,

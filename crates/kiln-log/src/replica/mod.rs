@@ -30,6 +30,7 @@ mod sequences;
 mod settings;
 mod upload_backoff;
 mod writers;
+mod yielding;
 
 use std::io;
 use std::time::Duration;
@@ -106,6 +107,7 @@ pub struct Replica {
     catch_up: CatchUp,
     archiver: Archiver,
     upload_backoff: upload_backoff::UploadBackoff,
+    yielding: yielding::Yielding,
     loader: Loader,
     rewrites: RewriteSchedule,
     reload_queue: Vec<CallId>,
@@ -182,6 +184,7 @@ impl Replica {
             catch_up: CatchUp::default(),
             archiver: Archiver::default(),
             upload_backoff: Default::default(),
+            yielding: Default::default(),
             loader: Loader::default(),
             reload_queue: Vec::new(),
             announced_status: ReplicaStatus::default(),
@@ -194,6 +197,7 @@ impl Replica {
     /// Handles the end of any connection, dialled or accepted.
     pub fn handle_disconnected(&mut self, connection: ConnectionId) {
         self.writers.close_link(connection);
+        self.loader.cancel_fetches(connection);
         for peer in &mut self.peers.links {
             peer.connection.take_if(|current| *current == connection);
         }
@@ -281,6 +285,9 @@ impl Replica {
                 }
             }
         }
+        while let Some((connection, fetch)) = self.loader.poll_fetch() {
+            self.handle_fetch(connection, &fetch, now);
+        }
         self.outbox
             .send_synced_votes(&self.disk.journals.entries, self.incarnations.digest());
         if self.phase == Phase::Stopped {
@@ -292,6 +299,7 @@ impl Replica {
         if now >= self.deadlines.heartbeat {
             self.deadlines.heartbeat = now + HEARTBEAT_INTERVAL;
             self.disk.check_syncs(now);
+            self.update_yielding(now);
             self.send_heartbeats(now);
         }
         if self.writers.handle_timeout(now) {

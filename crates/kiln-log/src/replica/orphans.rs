@@ -98,6 +98,9 @@ impl Replica {
                 // This replica may have missed the end of the call.
                 self.request_catch_up(call_id, Priority::Idle, &[], now);
             }
+            if self.yielding.is_behind(now) {
+                continue;
+            }
             // Each report usually goes to another writer.
             if let Some(connection) = self
                 .writers

@@ -128,6 +128,22 @@ impl Peers {
         self.links.iter().any(is_lost) && self.links.iter().any(|peer| peer.is_serving(now))
     }
 
+    /// Whether this replica has been paused or cut off, or else both peers have.
+    pub(super) fn have_all_been_silent(&self, now: Timestamp) -> bool {
+        let heard_at = self.links.iter().filter_map(|peer| peer.heard_at).max();
+        heard_at.is_some_and(|time| now >= time + PEER_TIMEOUT)
+    }
+
+    pub(super) fn has_archiving_peer(&self, now: Timestamp) -> bool {
+        self.links.iter().any(|peer| peer.is_archiving(now))
+    }
+
+    pub(super) fn find_lowest_upload_lag(&self, now: Timestamp) -> Option<Duration> {
+        let peers = self.links.iter().filter(|peer| peer.is_archiving(now));
+        let lag_ms = peers.filter_map(|peer| peer.status.upload_lag_ms).min()?;
+        Some(Duration::from_millis(lag_ms.into()))
+    }
+
     pub(super) fn count_reachable(&self, now: Timestamp) -> usize {
         self.iter_reachable(now).count()
     }

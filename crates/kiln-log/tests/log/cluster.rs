@@ -98,6 +98,9 @@ pub struct Cluster {
     /// The shortest time between two packs, of any replicas.
     pub pack_interval: Duration,
     next_pack_at: Timestamp,
+    /// Limits the rate of each replica's uploads.
+    pub upload_time_per_frame: [Duration; 3],
+    uploading_until: [Timestamp; 3],
     /// The archive answers no request of this slot.
     pub hung_archive_slot: Option<usize>,
     pub is_archive_paused: bool,
@@ -133,6 +136,8 @@ impl Cluster {
             sync_probabilities: [1.0; 3],
             pack_interval: Duration::ZERO,
             next_pack_at: Timestamp::ZERO,
+            upload_time_per_frame: [Duration::ZERO; 3],
+            uploading_until: [Timestamp::ZERO; 3],
             hung_archive_slot: None,
             is_archive_paused: false,
             max_delay_ms: 0,
@@ -490,13 +495,19 @@ impl Cluster {
                 operation if self.rng.random_bool(0.9) => operation,
                 operation if slot.is_some() && slot == self.hung_archive_slot => operation,
                 ArchiveOperation::Execute(Request::PutPack { .. })
-                    if self.now < self.next_pack_at =>
+                    if self.now < self.next_pack_at
+                        || slot.is_some_and(|slot| self.now < self.uploading_until[slot]) =>
                 {
                     operation
                 }
                 ArchiveOperation::Execute(request) => {
-                    if let Request::PutPack { .. } = request {
+                    if let Request::PutPack { parts } = &request {
                         self.next_pack_at = self.now + self.pack_interval;
+                        if let Some(slot) = slot {
+                            let frame_count: u32 = parts.iter().map(|part| part.frame_count).sum();
+                            self.uploading_until[slot] =
+                                self.now + self.upload_time_per_frame[slot] * frame_count;
+                        }
                     }
                     ArchiveOperation::Respond(self.archive.execute(request).ok())
                 }

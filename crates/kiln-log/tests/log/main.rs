@@ -15,3 +15,4 @@ mod recovery;
 mod sequences;
 mod takeover;
 mod two_zones;
+mod uneven_replicas;
