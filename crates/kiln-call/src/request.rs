@@ -78,6 +78,8 @@ impl StageRequest {
     /// Converts to the message for a worker connection on which the request is `request_id`.
     pub fn into_message(self, call_id: CallId, request_id: u64) -> Request {
         let mut reply_prefix = None;
+        let has_slack = !self.slack.is_zero()
+            || matches!(&self.body, RequestBody::Tts(clause) if clause.step > 0 || clause.first_word_index > 0);
         let kind = match self.body {
             RequestBody::Asr => request::Kind::Asr(AsrRequest {
                 is_single_utterance: true,
@@ -103,7 +105,7 @@ impl StageRequest {
             priority: self.priority.into(),
             confidence: self.confidence,
             kind: Some(kind),
-            slack_ms: (!self.slack.is_zero()).then_some(self.slack.as_millis() as u32),
+            slack_ms: has_slack.then_some(self.slack.as_millis() as u32),
             reply_prefix,
             ..Default::default()
         }

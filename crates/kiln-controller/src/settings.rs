@@ -138,7 +138,7 @@ impl Default for SchedulerSettings {
             hedge_quantile: 0.7,
             deadline_hedging: true,
             hedge_max_utilization: 1.0,
-            deferral_utilization: 0.9,
+            deferral_utilization: 0.92,
             speculation_max_utilization: 0.85,
             steering: true,
             priorities: true,

@@ -165,8 +165,8 @@ fn compute_resend_delay(slow_latency: Option<Duration>) -> Duration {
 }
 
 impl Scheduler {
-    /// Starts a new job. In a busy pool, a clause that follows queued audio is deferred, which leaves
-    /// the free slots to the jobs for which a caller waits in silence.
+    /// Starts a new job. In a busy pool, a clause that continues a reply is deferred, which leaves
+    /// the free slots to the jobs whose callers have heard no answer yet.
     pub(super) fn submit_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &mut self.jobs[job_index];
         let pool = &mut self.pools[job.pool_index];

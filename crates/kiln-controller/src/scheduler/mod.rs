@@ -139,7 +139,7 @@ impl Scheduler {
                 synthesis.map(|quantiles| time - quantiles.median)
             }
             Urgency::ResponseDue(time) => Some(time),
-            _ => None,
+            _ => request.slack_ms.map(|_| now),
         };
         let mut job = Job::new(call_index, request, needed_at, now);
         job.pool_index = self.get_pool_index(

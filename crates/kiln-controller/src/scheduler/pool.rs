@@ -22,11 +22,12 @@ const REPORT_UTILIZATION: f64 = 0.8;
 const RECENT_TIME_CONSTANT: Duration = Duration::from_millis(400);
 /// Bounds the delay that one worker can declare for its whole pool.
 const MAX_COMPUTE_TIME: Duration = Duration::from_secs(10);
-/// A deferred clause starts at any load once playout has waited this long for it, before a filler would play.
-pub(super) const MAX_PLAYOUT_GAP: Duration = Duration::from_millis(1000);
+/// A deferred clause starts at any load once playout has waited this long for it. The replies that a
+/// zone's loss interrupts need about this much of the surviving pool's time.
+pub(super) const MAX_PLAYOUT_GAP: Duration = Duration::from_millis(2000);
 /// Over this time before its latest start, the utilization at which a deferred clause starts rises
 /// by `DEFERRAL_RAMP`. So controllers that share workers serve the earliest deadlines without coordination.
-const DEFERRAL_RAMP_DURATION: Duration = Duration::from_millis(2200);
+const DEFERRAL_RAMP_DURATION: Duration = Duration::from_millis(3200);
 const DEFERRAL_RAMP: f64 = 0.22;
 pub(super) const MAX_HEDGE_TOKENS: f64 = 20.0;
 

@@ -514,7 +514,7 @@ fn later_clauses_wait_in_a_full_pool_and_start_by_deadline() {
     assert!(fixture.requests.is_empty());
     fixture.send_response(&running[0], build_chunk(true));
     assert_eq!(fixture.take_request().request.turn, 5);
-    fixture.advance_time(1100);
+    fixture.advance_time(1300);
     assert!(fixture.requests.is_empty());
     fixture.advance_time(200);
     assert_eq!(fixture.take_request().request.turn, 4);
@@ -527,7 +527,7 @@ fn first_clause_overtakes_a_late_one_until_the_gap_reaches_its_limit() {
     start_later_clause(&mut fixture, 5, 100);
     fixture.advance_time(500);
     assert_eq!(fixture.dispatch_request(6).request.turn, 0);
-    fixture.advance_time(590);
+    fixture.advance_time(1590);
     assert!(fixture.requests.is_empty());
     fixture.advance_time(20);
     let request = fixture.take_request().request;
