@@ -29,17 +29,6 @@ pub(crate) enum State {
     Ended,
 }
 
-/// A move from a controller that is not `Down`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Move {
-    #[default]
-    None,
-    /// The latest `RequestRelease` was sent for a move to this connection.
-    Requested { target_index: usize },
-    /// The call was stalled, and left to test whether another controller is quicker.
-    Trial,
-}
-
 pub(crate) enum Identity {
     /// Not yet admitted.
     New {
@@ -79,7 +68,8 @@ pub(crate) struct Call {
     pub owner_number: Option<u32>,
     pub source_kind: SourceKind,
     pub source_key: u64,
-    pub pending_move: Move,
+    /// The connection that the latest `RequestRelease` was sent for a move to.
+    pub rebalance_target: Option<usize>,
     /// The stream that the call left last.
     pub detached_route: Option<Route>,
     /// Connections that failed since the last backoff.
@@ -101,7 +91,7 @@ impl Call {
             unacknowledged_controls: Vec::new(),
             is_closing: false,
             is_playout_stopped: false,
-            pending_move: Move::None,
+            rebalance_target: None,
             detached_route: None,
             is_scheduled: false,
             held_since: None,
@@ -119,9 +109,14 @@ impl Call {
         matches!(self.identity, Identity::Admitted(_))
     }
 
-    /// Returns whether the caller waits for agent audio that was late.
-    pub fn is_playout_held(&self) -> bool {
-        self.held_since.is_some() || self.playout.is_rewinding()
+    /// Returns the bit of the call's log group in a `quorum_group_mask`, or every bit for a new call.
+    pub fn get_group_mask(&self) -> u64 {
+        match &self.identity {
+            Identity::New { .. } => u64::MAX,
+            Identity::Admitted(credentials) => {
+                1u64.rotate_left(credentials.call_id.log_group().into())
+            }
+        }
     }
 
     /// Returns whether a close or a transfer failure is in flight, so that an `EndCall` is a repeat.

@@ -1,9 +1,10 @@
-//! The client's public interface. `client/downlink.rs` handles the controllers' messages, and
-//! `client/failover.rs` the attempts and timeouts.
+//! The client's public interface. `client/downlink.rs` handles the controllers' messages,
+//! `client/failover.rs` the attempts and timeouts, and `client/moves.rs` the optional moves.
 
 mod downlink;
 mod failover;
 mod health;
+mod moves;
 mod placement;
 mod playout;
 mod sources;
@@ -67,9 +68,6 @@ pub struct Client<Id> {
     quorum_group_mask: u64,
     /// The stages of which some live controller reaches a worker.
     stage_mask: u32,
-    /// How many more stalled calls may leave live controllers.
-    trial_allowance: usize,
-    last_trial_at: Timestamp,
     /// When the backlogs that have been started would end at their rate limit.
     backlog_ends_at: Timestamp,
 }
@@ -100,8 +98,6 @@ impl<Id: Copy + Eq> Client<Id> {
             gateway_report: None,
             quorum_group_mask: 0,
             stage_mask: 0,
-            trial_allowance: 0,
-            last_trial_at: Timestamp::ZERO,
             backlog_ends_at: Timestamp::ZERO,
         }
     }
@@ -270,8 +266,9 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Adds an established connection to a controller in `zone`.
     pub fn handle_connected(&mut self, now: Timestamp, id: Id, zone: u32) {
         self.handle_disconnected(now, id);
-        let index = self.connections.insert(Connection::new(now, id, zone));
-        self.monitor.add_peer(index);
+        let connection = Connection::new(now, id, zone, self.rng.random());
+        let index = self.connections.insert(connection);
+        self.monitor.add_peer_in_zone(index, zone);
     }
 
     /// Returns the next event. `now` must be current, because the fence checks stamps against it.

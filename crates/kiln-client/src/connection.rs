@@ -9,7 +9,7 @@ use kiln_protocol::frame::{CallerFrame, UplinkFrame};
 use kiln_protocol::ingest::{
     ClientControl, ClientReport, FenceConfirmation, Uplink, client_control,
 };
-use kiln_protocol::{Timestamp, prefetch_bytes};
+use kiln_protocol::{FRAME_DURATION, Timestamp, prefetch_bytes};
 use slab::Slab;
 use zerocopy::IntoBytes;
 
@@ -25,6 +25,8 @@ const BATCH_CONTROL_COUNT: usize = 256;
 pub(crate) struct Connection<Id> {
     pub id: Id,
     pub zone: u32,
+    /// Random. The client's subset of a zone's controllers is those with the lowest values.
+    pub subset_rank: u32,
     /// The call on each stream. A detached or released stream has none.
     pub streams: Slab<Option<CallHandle>>,
     /// The former call of each detached stream, whose acknowledgements still count.
@@ -32,12 +34,20 @@ pub(crate) struct Connection<Id> {
     pub last_received_at: Timestamp,
     /// See `Downlink::stamp_us`.
     pub stamp: Option<Timestamp>,
-    /// By its latest batch, the controller serves its calls and their audio passes the long fence.
-    pub is_lateness_tolerable: bool,
+    /// See `Downlink::batch_interval_ms` and `Downlink::idle_interval_ms`; zero without them.
+    pub batch_interval: Duration,
+    pub idle_interval: Duration,
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
     pub is_draining: bool,
-    pub is_overloaded: bool,
+    /// Since when every round trip has been too long, for whatever reason.
+    pub late_since: Option<Timestamp>,
+    /// Since when every acknowledgement has been too late to renew a lease.
+    pub acks_late_since: Option<Timestamp>,
+    /// When the controller last reported `is_overloaded`, or regained a quorum and so had a backlog.
+    pub overloaded_at: Option<Timestamp>,
+    /// Since when its `load` has been excessive.
+    pub excessive_since: Option<Timestamp>,
     pub is_ringing: bool,
     pub controller_id: u32,
     pub refused_callers: Vec<u32>,
@@ -48,8 +58,6 @@ pub(crate) struct Connection<Id> {
     pub agent_mask: Option<u64>,
     /// The controller's last report, plus the calls sent to it since.
     pub load: Load,
-    /// Whether an agent frame has been late since the last report. `None` without any frame.
-    pub has_late_audio: Option<bool>,
     /// Goes with the next batch.
     pub report: Option<ClientReport>,
     /// Streams that become free once the pending batch, which may still name them, is sent.
@@ -62,18 +70,23 @@ pub(crate) struct Connection<Id> {
 }
 
 impl<Id> Connection<Id> {
-    pub fn new(now: Timestamp, id: Id, zone: u32) -> Self {
+    pub fn new(now: Timestamp, id: Id, zone: u32, subset_rank: u32) -> Self {
         Self {
             id,
             zone,
+            subset_rank,
             streams: Slab::new(),
             detached_calls: BTreeMap::new(),
             last_received_at: now,
             stamp: None,
-            is_lateness_tolerable: false,
+            batch_interval: Duration::ZERO,
+            idle_interval: Duration::ZERO,
             free_call_count: u32::MAX,
             is_draining: false,
-            is_overloaded: false,
+            late_since: None,
+            acks_late_since: None,
+            overloaded_at: None,
+            excessive_since: None,
             is_ringing: false,
             controller_id: 0,
             refused_callers: Vec::new(),
@@ -83,7 +96,6 @@ impl<Id> Connection<Id> {
             stage_mask: 0,
             agent_mask: None,
             load: Load::UNKNOWN,
-            has_late_audio: None,
             report: None,
             released_streams: Vec::new(),
             controls: Vec::new(),
@@ -140,14 +152,15 @@ impl<Id> Connection<Id> {
 
     /// Returns when the next batch or heartbeat is due.
     pub fn get_send_deadline(&self, batch_interval: Duration) -> Timestamp {
+        let batch_interval = batch_interval.max(self.batch_interval.min(FRAME_DURATION));
         let interval = if !self.controls.is_empty() || !self.full_batches.is_empty() {
             Duration::ZERO
         } else if !self.frames.is_empty() || !self.confirmations.is_empty() {
             batch_interval
         } else if !self.streams.is_empty() {
-            ACTIVE_HEARTBEAT_INTERVAL
+            ACTIVE_HEARTBEAT_INTERVAL.max(batch_interval)
         } else {
-            IDLE_HEARTBEAT_INTERVAL
+            IDLE_HEARTBEAT_INTERVAL.max(self.idle_interval)
         };
         self.last_sent_at + interval
     }
@@ -182,6 +195,7 @@ impl<Id> Connection<Id> {
             frames: self.frames.split().freeze(),
             downlink_age_us: Some((self.last_sent_at - self.last_received_at).as_micros() as u64),
             has_long_fence: Some(true),
+            accepts_intervals: Some(true),
             fence_confirmations: std::mem::take(&mut self.confirmations),
             report: self.report.take(),
             refused_callers: std::mem::take(&mut self.refused_callers),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
 use kiln_protocol::node::Problem;
+use kiln_protocol::{Timestamp, ZONE_COUNT};
 
 use crate::results::{
     PACKET_KIND_INDEX, RESULT_KINDS, ResultHistory, WORK_KIND_INDEX, compute_baseline,
@@ -24,6 +24,9 @@ const SLOW_TIMEOUT: Duration = Duration::from_secs(1);
 const STABLE_DURATION: Duration = Duration::from_secs(2);
 /// How long a stall counts for [`LinkMonitor::with_stall_tolerance`].
 const STALL_HISTORY_DURATION: Duration = Duration::from_secs(30);
+
+/// That tolerance applies if more than one peer in this many has stalled.
+const PEERS_PER_STALLED_PEER: usize = 4;
 
 /// A peer is reported once it has been avoided for this long. Short slow spells are normal.
 const REPORT_DELAY: Duration = Duration::from_secs(10);
@@ -61,6 +64,8 @@ pub struct Heartbeat {
     pub outbound_silence: Duration,
     /// The round trip exceeded [`MAX_LINK_DELAY`], or the peer reports that it cannot serve calls.
     pub is_late: bool,
+    /// The agreed interval between the messages of an idle link, which does not count as silence.
+    pub idle_interval: Duration,
 }
 
 /// All times are values of the monitor's clock.
@@ -68,6 +73,9 @@ pub struct Heartbeat {
 struct Link {
     /// When messages last passed in both directions.
     heard_at: Option<Timestamp>,
+    /// See [`Heartbeat::idle_interval`].
+    idle_interval: Duration,
+    zone: u32,
     is_up: bool,
     late_since: Option<Timestamp>,
     /// The last time that the link was unhealthy, or late for longer than `lateness_timeout`.
@@ -82,7 +90,7 @@ struct Link {
 
 impl Link {
     fn measure_silence(&self, clock: Timestamp) -> Duration {
-        self.heard_at.map_or(Duration::MAX, |time| clock - time)
+        (self.heard_at).map_or(Duration::MAX, |time| clock - (time + self.idle_interval))
     }
 
     fn is_late_for(&self, duration: Duration, clock: Timestamp) -> bool {
@@ -102,8 +110,8 @@ impl Link {
 
 /// Monitors the links to a set of interchangeable peers, which the user names by dense indexes.
 ///
-/// Its clock leaves out this process's pauses. After such a pause, or while most peers are silent,
-/// the fault is probably not one peer's, so a grace period lengthens the silence timeout.
+/// Its clock leaves out this process's pauses. After a pause of half the silence timeout, or while most
+/// peers of most zones are silent, the fault is probably not theirs, so a grace period lengthens the timeout.
 /// Call [`Self::update_links`] at least every 50 ms, after handling the messages that have arrived.
 pub struct LinkMonitor {
     silence_timeout: Duration,
@@ -119,6 +127,8 @@ pub struct LinkMonitor {
     /// The last time at which a grace period had a cause.
     grace_started_at: Timestamp,
     grace_until: Timestamp,
+    /// Until this time, work may be late because of this process's last pause.
+    pause_affects_until: Timestamp,
     /// The failure rates of a typical peer.
     baselines: [f64; RESULT_KINDS.len()],
     has_new_results: bool,
@@ -138,12 +148,13 @@ impl LinkMonitor {
             unreported_pause: Duration::ZERO,
             grace_started_at: Timestamp::ZERO,
             grace_until: Timestamp::ZERO,
+            pause_affects_until: Timestamp::ZERO,
             baselines: Default::default(),
             has_new_results: false,
         }
     }
 
-    /// Doubles the timeout while several peers have recently returned from silences of about its length.
+    /// Doubles the timeout while over a quarter of the peers, and at least two, have recently returned from silences of about its length.
     /// Moving work between such peers would interrupt it again and again.
     pub fn with_stall_tolerance(mut self) -> Self {
         self.tolerates_stalls = true;
@@ -163,7 +174,10 @@ impl LinkMonitor {
             self.paused_duration += elapsed - PAUSE_STEP;
             self.unreported_pause += elapsed - PAUSE_STEP;
             self.clock += PAUSE_STEP;
-            self.start_grace_period();
+            self.pause_affects_until = self.clock + GRACE_PERIOD;
+            if elapsed >= self.silence_timeout / 2 {
+                self.start_grace_period();
+            }
         } else {
             self.clock += elapsed;
         }
@@ -172,12 +186,19 @@ impl LinkMonitor {
 
     /// Adds a peer, which is `Down` until its first message.
     pub fn add_peer(&mut self, index: usize) {
+        self.add_peer_in_zone(index, 0);
+    }
+
+    /// The same for a peer in `zone`. The silence of one zone starts no grace period, however many
+    /// of the peers it has.
+    pub fn add_peer_in_zone(&mut self, index: usize, zone: u32) {
         if self.links.len() <= index {
             self.links.resize_with(index + 1, || None);
         }
         self.links[index] = Some(Link {
             unhealthy_at: self.clock,
             added_at: self.clock,
+            zone,
             ..Link::default()
         });
     }
@@ -190,7 +211,10 @@ impl LinkMonitor {
     /// Records a message from the peer at `index`.
     pub fn record_heartbeat(&mut self, now: Timestamp, index: usize, heartbeat: Heartbeat) {
         let (clock, timeout) = (self.read_clock(now), self.silence_timeout);
-        let is_two_way = heartbeat.outbound_silence < timeout / 2;
+        // The peer measured its silence while the previous interval may still have applied.
+        let idle_interval = (self.get_link_mut(index).idle_interval).max(heartbeat.idle_interval);
+        let outbound_silence = heartbeat.outbound_silence.saturating_sub(idle_interval);
+        let is_two_way = outbound_silence < timeout / 2;
         let silence = self.get_link_mut(index).measure_silence(clock);
         if is_two_way && (timeout / 2..timeout * 2).contains(&silence) && !self.is_in_grace_period()
         {
@@ -215,7 +239,8 @@ impl LinkMonitor {
             _ => {}
         }
         let link = self.get_link_mut(index);
-        link.heard_at = link.heard_at.max(Some(clock - heartbeat.outbound_silence));
+        link.heard_at = link.heard_at.max(Some(clock - outbound_silence));
+        link.idle_interval = heartbeat.idle_interval;
         link.is_up |= is_two_way;
         link.late_since = (heartbeat.is_late).then(|| link.late_since.unwrap_or(clock));
     }
@@ -242,7 +267,7 @@ impl LinkMonitor {
     fn record_results(&mut self, index: usize, kind_index: usize, counts: (u32, u32)) {
         let (clock, baseline) = (self.clock, self.baselines[kind_index]);
         // After a stall all work is late, whoever did it.
-        if !self.is_in_grace_period() {
+        if !self.has_recent_stall() {
             let history = &mut self.get_link_mut(index).results[kind_index];
             history.record_results(counts, &RESULT_KINDS[kind_index], baseline, clock);
             self.has_new_results = true;
@@ -252,14 +277,11 @@ impl LinkMonitor {
     /// Applies the timeouts. Returns how long this process has been paused since the last call.
     pub fn update_links(&mut self, now: Timestamp) -> Duration {
         let clock = self.read_clock(now);
-        let [healthy_count, suspect_count] =
-            [LinkState::Healthy, LinkState::Suspect].map(|state| {
-                (0..self.links.len())
-                    .filter(|index| self.get_state(*index) == state)
-                    .count()
-            });
-        let lacks_healthy_peers = 2 * healthy_count < self.links.iter().flatten().count();
-        if 2 * suspect_count > self.count_live_peers() {
+        let peer_count = self.links.iter().flatten().count();
+        let healthy_indexes =
+            (0..self.links.len()).filter(|index| self.get_state(*index) == LinkState::Healthy);
+        let lacks_healthy_peers = 2 * healthy_indexes.count() < peer_count;
+        if self.are_most_zones_silent() {
             self.start_grace_period();
         }
         // Starved peers are silent in turn, and a move between them only adds to their load.
@@ -271,7 +293,9 @@ impl LinkMonitor {
             (self.links.iter().flatten()).filter(|link| clock < link.stall_expires_at);
         let timeout = if is_in_grace_period || are_all_erratic {
             GRACE_TIMEOUT.max(self.silence_timeout)
-        } else if self.tolerates_stalls && stalled_links.count() > 1 {
+        } else if self.tolerates_stalls
+            && stalled_links.count() > (peer_count / PEERS_PER_STALLED_PEER).max(1)
+        {
             self.silence_timeout * 2
         } else {
             self.silence_timeout
@@ -344,13 +368,6 @@ impl LinkMonitor {
             .is_some()
     }
 
-    /// Returns whether the peer at `index` has kept failing work for `duration`.
-    pub fn has_failed_for(&self, index: usize, duration: Duration) -> bool {
-        (self.find_link(index))
-            .and_then(|link| link.results[WORK_KIND_INDEX].find_lasting_fault(duration, self.clock))
-            .is_some()
-    }
-
     /// Describes the peer at `index` if it is `Down`, or has been avoided for 10 s.
     pub fn build_problem(&self, index: usize, peer_name: &str) -> Option<Problem> {
         let link = self.find_link(index)?;
@@ -393,6 +410,11 @@ impl LinkMonitor {
                 .is_some_and(|link| self.clock - link.unhealthy_at >= STABLE_DURATION)
     }
 
+    /// Returns whether late work may be due to a grace period's cause, or to a shorter pause of this process.
+    pub fn has_recent_stall(&self) -> bool {
+        self.clock < self.grace_until.max(self.pause_affects_until)
+    }
+
     /// Returns whether this process or most of its peers have just stalled.
     pub fn is_in_grace_period(&self) -> bool {
         self.clock < self.grace_until
@@ -402,6 +424,21 @@ impl LinkMonitor {
     pub fn count_live_peers(&self) -> usize {
         let links = self.links.iter().flatten();
         links.filter(|link| link.is_up).count()
+    }
+
+    /// Returns whether most live peers are `Suspect` in most of the zones that have any.
+    fn are_most_zones_silent(&self) -> bool {
+        let mut counts = [(0, 0); ZONE_COUNT as usize];
+        for link in self.links.iter().flatten().filter(|link| link.is_up) {
+            let (suspect_count, live_count) = &mut counts[(link.zone % ZONE_COUNT) as usize];
+            *suspect_count +=
+                usize::from(link.measure_silence(self.clock) >= self.silence_timeout / 2);
+            *live_count += 1;
+        }
+        let live_zones = counts.iter().filter(|(_, live_count)| *live_count > 0);
+        let silent_zones = (live_zones.clone())
+            .filter(|(suspect_count, live_count)| 2 * suspect_count > *live_count);
+        2 * silent_zones.count() > live_zones.count()
     }
 
     fn start_grace_period(&mut self) {

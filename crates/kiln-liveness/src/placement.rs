@@ -1,17 +1,26 @@
 //! The placement function.
 
+use std::time::Duration;
+
 use kiln_protocol::ingest::NodeLoad;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::distr::weighted::WeightedIndex;
 
 use crate::LinkState;
 
 /// A node whose load exceeds its peers' by more than this passes new calls on.
 pub const LOAD_MARGIN: f64 = 0.1;
-/// Calls move between healthy nodes only if their loads differ by more than this.
-const REBALANCE_MARGIN: f64 = 2.0 * LOAD_MARGIN;
+/// A healthy node passes calls on only above this load, because a move costs more than it evens out.
+const OVERLOAD_RATIO: f64 = 1.0 + LOAD_MARGIN;
+/// How long a cause must last before it moves a call that is still served.
+pub const MOVE_DELAY: Duration = Duration::from_secs(5);
 /// The headroom that a full node is drawn with, as a share of its limit.
 const MIN_HEADROOM_SHARE: f64 = 0.001;
+/// The same in a failover, whose calls may exceed all headroom and then spread by the limits.
+const MIN_FAILOVER_HEADROOM_SHARE: f64 = 0.2;
+/// In a failover no node has more than this multiple of the median weight. Thousands of calls are
+/// placed before the next report, so one limit that is too high must not attract them all.
+const MAX_FAILOVER_WEIGHT_RATIO: f64 = 1.5;
 
 /// The calls of a node, or of a set of nodes, and how many it can serve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,6 +41,11 @@ impl Load {
     /// Returns `call_count / limit`.
     pub fn compute_ratio(self) -> f64 {
         f64::from(self.call_count) / f64::from(self.limit.max(1))
+    }
+
+    /// Returns whether the calls exceed the limit by enough that some should move.
+    pub fn is_excessive(self) -> bool {
+        self.compute_ratio() > OVERLOAD_RATIO
     }
 
     /// Returns how many more calls fit.
@@ -69,6 +83,19 @@ impl From<Load> for NodeLoad {
     }
 }
 
+/// How much a client prefers a node for a new call, most preferred first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Affinity {
+    /// One of the few nodes that the client uses in the caller's zone.
+    LocalSubset,
+    /// One of the few that it uses in another zone.
+    RemoteSubset,
+    /// Another node in the caller's zone.
+    Local,
+    /// Any other node.
+    None,
+}
+
 /// A node that could get a call.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
@@ -78,8 +105,8 @@ pub struct Candidate {
     pub state: LinkState,
     /// The node is stable, and not busy with takeovers.
     pub accepts_moves: bool,
-    /// The node is in the caller's zone.
-    pub is_local: bool,
+    /// Applies only to [`Purpose::NewCall`].
+    pub affinity: Affinity,
     /// Its latest report, plus the calls placed on it since.
     pub load: Load,
 }
@@ -87,24 +114,30 @@ pub struct Candidate {
 /// Why a call needs a node.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
-    /// It is new. It goes to the caller's zone unless that is busier than the others.
+    /// It is new. It goes to the healthiest nodes, and among those within [`LOAD_MARGIN`] of the
+    /// least loaded, to the ones with the best [`Affinity`].
     NewCall,
-    /// Its node is `Down` or has released it. It goes to the best node, regardless of room.
+    /// Its node cannot serve it. It goes to any node that is heard, regardless of room.
     Failover,
-    /// Its node is `Slow`. It moves only to a better node with room.
+    /// Its node serves it badly. It moves only to a stable node with room.
     Evacuation,
-    /// Its node is healthy and has this load. Evaluate it once a second for each call: the
-    /// probability of a move then halves the difference in load in about that time.
+    /// Its node is healthy and has this excessive load. Evaluate it once a second for each call:
+    /// the probability of a move then halves the excess in about that time.
     Rebalance(Load),
 }
 
-/// Draws the index of one of the healthiest `candidates`, in proportion to their headroom.
+/// Draws the index of one of `candidates`, in proportion to their headroom.
 /// Returns `None` if the call should stay where it is, or if every candidate is `Down`.
 pub fn place_call(
     purpose: Purpose,
     candidates: impl IntoIterator<Item = Candidate>,
     rng: &mut impl Rng,
 ) -> Option<usize> {
+    if let Purpose::Rebalance(Load { call_count, limit }) = purpose
+        && !rng.random_ratio(call_count.saturating_sub(limit) / 2, call_count.max(1))
+    {
+        return None;
+    }
     let is_eligible = |candidate: &Candidate| match purpose {
         Purpose::NewCall | Purpose::Failover => candidate.state != LinkState::Down,
         Purpose::Evacuation | Purpose::Rebalance(_) => {
@@ -112,31 +145,50 @@ pub fn place_call(
         }
     };
     let mut candidates: Vec<Candidate> = candidates.into_iter().filter(is_eligible).collect();
-    let best_state = candidates.iter().map(|candidate| candidate.state).min()?;
-    candidates.retain(|candidate| candidate.state == best_state);
-    if let Purpose::NewCall = purpose {
-        // Filling the zone further would only start moves to the other zones.
-        let ratios = candidates.iter().map(|other| other.load.compute_ratio());
-        let max_ratio = (ratios.fold(f64::INFINITY, f64::min) + LOAD_MARGIN).min(1.0);
-        let is_preferred =
-            |other: &Candidate| other.is_local && other.load.compute_ratio() < max_ratio;
-        if candidates.iter().any(is_preferred) {
-            candidates.retain(is_preferred);
-        }
+    let mut worst_state = candidates.iter().map(|candidate| candidate.state).min()?;
+    // Nodes on noisy hosts are slow in turn, and the few that are healthy now cannot take every call.
+    let healthy_nodes = (candidates.iter()).filter(|other| other.state == LinkState::Healthy);
+    if matches!(purpose, Purpose::Failover) && 2 * healthy_nodes.count() < candidates.len() {
+        worst_state = worst_state.max(LinkState::Slow);
     }
-    let target = candidates
-        .choose_weighted(rng, |Candidate { load, .. }| {
-            f64::from(load.compute_headroom())
-                .max(MIN_HEADROOM_SHARE * f64::from(load.limit.max(1)))
-        })
-        .expect("`candidates` is not empty and every weight is positive");
-    if let Purpose::Rebalance(source) = purpose {
-        // The loads after the move, so that a call does not alternate between two small nodes.
-        let source_ratio = source.add_calls(-1).compute_ratio();
-        let difference = source_ratio - target.load.add_calls(1).compute_ratio();
-        if difference <= REBALANCE_MARGIN || !rng.random_bool(difference / (2.0 * source_ratio)) {
-            return None;
-        }
-    }
-    Some(target.index)
+    candidates.retain(|candidate| candidate.state <= worst_state);
+    let weights = match purpose {
+        Purpose::NewCall => compute_new_call_weights(&candidates),
+        Purpose::Failover => compute_failover_weights(&candidates),
+        _ => compute_headroom_weights(&candidates, MIN_HEADROOM_SHARE),
+    };
+    let distribution = WeightedIndex::new(weights).expect("some weight is positive");
+    Some(candidates[rng.sample(distribution)].index)
+}
+
+fn compute_headroom_weights(candidates: &[Candidate], min_share: f64) -> Vec<f64> {
+    let compute_weight = |Candidate { load, .. }: &Candidate| {
+        f64::from(load.compute_headroom()).max(min_share * f64::from(load.limit.max(1)))
+    };
+    candidates.iter().map(compute_weight).collect()
+}
+
+fn compute_failover_weights(candidates: &[Candidate]) -> Vec<f64> {
+    let weights = compute_headroom_weights(candidates, MIN_FAILOVER_HEADROOM_SHARE);
+    let median = *(weights.clone())
+        .select_nth_unstable_by(weights.len() / 2, f64::total_cmp)
+        .1;
+    let limit_weight = |weight: f64| weight.min(MAX_FAILOVER_WEIGHT_RATIO * median);
+    weights.into_iter().map(limit_weight).collect()
+}
+
+/// A preferred node's weight is its room within the margin, so that a few of them stay level.
+fn compute_new_call_weights(candidates: &[Candidate]) -> Vec<f64> {
+    let ratios = candidates.iter().map(|other| other.load.compute_ratio());
+    let max_ratio = (ratios.fold(f64::INFINITY, f64::min) + LOAD_MARGIN).min(1.0);
+    let compute_room = |Candidate { load, .. }: &Candidate| {
+        (max_ratio * f64::from(load.limit) - f64::from(load.call_count)).max(0.0)
+    };
+    let nodes_with_room = candidates.iter().filter(|other| compute_room(other) > 0.0);
+    let Some(affinity) = nodes_with_room.map(|other| other.affinity).min() else {
+        return compute_headroom_weights(candidates, MIN_HEADROOM_SHARE);
+    };
+    let compute_weight =
+        |other: &Candidate| compute_room(other) * f64::from(other.affinity == affinity);
+    candidates.iter().map(compute_weight).collect()
 }

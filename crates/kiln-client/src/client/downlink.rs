@@ -9,7 +9,7 @@ use kiln_protocol::ingest::{ControllerControl, Downlink, Opened, Resumed};
 use kiln_protocol::{CallId, Timestamp};
 
 use super::{Client, Output};
-use crate::call::{Identity, Move, Route, State};
+use crate::call::{Identity, Route, State};
 use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, Invitation};
 
 /// An `Adopt` that may be this old is ignored, because the controller will have asked another
@@ -64,6 +64,11 @@ impl<Id: Copy + Eq> Client<Id> {
                     _ => self.handle_detached_ack(connection_index, ack),
                 }
             }
+        }
+        let connection = &mut self.connections[connection_index];
+        if let Some(handle) = acks.last().and_then(|ack| connection.get_call(ack.stream)) {
+            connection.acks_late_since = (!self.calls[handle.index()].lease.is_valid(now))
+                .then(|| connection.acks_late_since.unwrap_or(now));
         }
         for frame in frames {
             if let Some(handle) = self.connections[connection_index].get_call(frame.stream) {
@@ -161,9 +166,7 @@ impl<Id: Copy + Eq> Client<Id> {
                 call.state = State::Backoff { retry_at: now };
                 self.end_call(handle, CallOutcome::Closed);
             }
-            (Kind::Released(_), State::Attached(_))
-                if matches!(call.pending_move, Move::Requested { .. }) =>
-            {
+            (Kind::Released(_), State::Attached(_)) if call.rebalance_target.is_some() => {
                 self.complete_rebalance(now, handle)
             }
             (Kind::Released(_), _) => {
@@ -206,7 +209,6 @@ impl<Id: Copy + Eq> Client<Id> {
         route: Route,
         resumed: &Resumed,
     ) {
-        self.complete_trial(now, handle);
         let call = &mut self.calls[handle.index()];
         if call.owner_number.is_some() {
             call.lease.extend_from(call.lease.requested_at);
@@ -240,7 +242,7 @@ impl<Id: Copy + Eq> Client<Id> {
         let call = &mut self.calls[handle.index()];
         call.state = State::Attached(route);
         call.waiting_since = now;
-
+        call.rebalance_target = None;
         call.tried_connections.clear();
         call.playout.reset_controller();
         let connection = &mut self.connections[route.connection_index];

@@ -10,7 +10,7 @@ use kiln_protocol::{FRAME_DURATION, Timestamp};
 use rand::Rng;
 
 use super::Client;
-use crate::call::{Move, Route, State};
+use crate::call::{Route, State};
 use crate::{CallHandle, CallOutcome, ClientEvent};
 
 /// The interval at which all calls' timeouts are checked. There is no timer per call.
@@ -19,14 +19,8 @@ pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) const CONTROLLER_TIMEOUT: Duration = LONG_FENCE_AGE;
 /// A controller that has been late for this long gets no call that could stay where it is.
 pub(super) const LATENESS_TIMEOUT: Duration = Duration::from_millis(160);
-/// A call is stalled after this wait for a controller that still sends heartbeats.
-const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A takeover cannot help if the log is slow, so only one stalled call in this interval leaves a
-/// live controller, as a trial. Each trial that succeeds quickly lets more calls follow.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
-/// A trial that takes at most this long shows that the log is healthy, and admits this many more.
-const QUICK_TAKEOVER_DURATION: Duration = Duration::from_millis(500);
-const TRIAL_GROWTH_FACTOR: usize = 4;
+/// The audio of a source that no caller waits for is paced from this length.
+const MIN_PACED_BACKLOG: Duration = Duration::from_millis(2500);
 /// Late backlogs add at most the load of 1,000 calls.
 const BACKLOG_FRAME_INTERVAL: Duration = Duration::from_micros(20);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
@@ -60,21 +54,19 @@ impl<Id: Copy + Eq> Client<Id> {
                 call.stalled_since = now.min(call.stalled_since + pause);
             }
         }
-        if now - self.last_trial_at >= TRIAL_INTERVAL {
-            self.trial_allowance = 1;
-        }
         self.leave_down_controllers(now);
         let due_handles: Vec<CallHandle> = (self.calls.iter())
             .filter(|(_, call)| {
                 !matches!(call.state, State::Attached(_))
-                    || (call.stalled_since + STALL_TIMEOUT <= now && call.is_waiting())
+                    || (now - call.stalled_since >= self.settings.resume_timeout
+                        && call.is_waiting())
             })
             .map(|(index, _)| CallHandle::from_index(index))
             .collect();
         for handle in due_handles {
             self.check_timeouts(now, handle);
         }
-        self.rebalance_calls(now);
+        self.move_calls(now);
         self.exchange_reports(now);
     }
 
@@ -105,31 +97,8 @@ impl<Id: Copy + Eq> Client<Id> {
         if now - call.stalled_since >= total_timeout {
             return self.end_call(handle, outcome);
         }
-        match call.state {
-            State::Backoff { retry_at } if retry_at <= now => self.start_attempt(now, handle),
-            State::Requested(_) | State::Attached(_)
-                if call.is_admitted()
-                    && now - call.waiting_since >= STALL_TIMEOUT
-                    && self.trial_allowance > 0
-                    && !self.monitor.is_in_grace_period()
-                    && self.get_best_link_state() < LinkState::Suspect =>
-            {
-                self.trial_allowance -= 1;
-                self.last_trial_at = now;
-                self.calls[handle.index()].pending_move = Move::Trial;
-                self.leave_controller(now, handle);
-            }
-            _ => {}
-        }
-    }
-
-    /// Lets more stalled calls move if the call that has just resumed was a quick trial.
-    pub(super) fn complete_trial(&mut self, now: Timestamp, handle: CallHandle) {
-        let call = &mut self.calls[handle.index()];
-        if std::mem::take(&mut call.pending_move) == Move::Trial
-            && now - call.waiting_since <= QUICK_TAKEOVER_DURATION
-        {
-            self.trial_allowance += TRIAL_GROWTH_FACTOR;
+        if matches!(call.state, State::Backoff { retry_at } if retry_at <= now) {
+            self.start_attempt(now, handle);
         }
     }
 
@@ -175,7 +144,7 @@ impl<Id: Copy + Eq> Client<Id> {
         let frame_count = call.unacknowledged_frames.len() as u32;
         if call.owner_number.is_some()
             || !call.tried_connections.is_empty()
-            || FRAME_DURATION * frame_count < STALL_TIMEOUT
+            || FRAME_DURATION * frame_count < MIN_PACED_BACKLOG
         {
             return true;
         }

@@ -11,10 +11,10 @@ use kiln_protocol::node::Problem;
 use super::Client;
 use crate::connection::Connection;
 
-/// The interval between a client's reports, and between the results that it records for a controller.
+/// The interval between a client's reports.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// Up to this round trip, the lead of the long fence keeps the audio continuous.
-const MAX_TOLERABLE_DELAY: Duration = Duration::from_millis(250);
+/// A longer `Downlink.idle_interval_ms` would hide a silent controller.
+const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 
 impl<Id: Copy + Eq> Client<Id> {
     /// The monitor of the links to the controllers.
@@ -124,7 +124,14 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.controller_id = downlink.controller_id();
         connection.is_ringing = downlink.is_ringing();
         connection.is_draining = downlink.is_draining();
-        connection.is_overloaded = downlink.is_overloaded();
+        if downlink.is_overloaded() || group_mask & !connection.quorum_group_mask != 0 {
+            connection.overloaded_at = Some(now);
+        }
+        connection.excessive_since =
+            (connection.load.is_excessive()).then(|| connection.excessive_since.unwrap_or(now));
+        connection.batch_interval = Duration::from_millis(downlink.batch_interval_ms().into());
+        connection.idle_interval =
+            Duration::from_millis(downlink.idle_interval_ms().into()).min(MAX_IDLE_INTERVAL);
         connection.quorum_group_mask = group_mask;
         connection.stage_mask = downlink.stage_mask.unwrap_or(u32::MAX);
         connection.agent_mask = downlink.agent_mask;
@@ -135,17 +142,19 @@ impl<Id: Copy + Eq> Client<Id> {
         // A controller is also at fault if it alone lacks a stage or the quorum of a log group.
         let lacks_dependency = self.quorum_group_mask & !group_mask != 0
             || self.stage_mask & !connection.stage_mask != 0;
-        connection.is_lateness_tolerable =
-            downlink.stamp_us.is_some() && delay <= MAX_TOLERABLE_DELAY && !lacks_dependency;
+        connection.late_since =
+            (delay > MAX_LINK_DELAY).then(|| connection.late_since.unwrap_or(now));
+        // An overloaded controller is late by itself, which is no fault of the link or of this client.
+        let is_link_late = connection.late_since.is_some() && !downlink.is_overloaded();
         let heartbeat = Heartbeat {
             outbound_silence,
-            is_late: delay > MAX_LINK_DELAY || lacks_dependency,
+            is_late: is_link_late || lacks_dependency,
+            idle_interval: connection.idle_interval,
         };
         (self.monitor).record_heartbeat(now, connection_index, heartbeat);
     }
 
-    /// Judges each controller by its audio, and tells it the load of the others, which it has no
-    /// connection to.
+    /// Tells each controller the load of the others, which it has no connection to.
     pub(super) fn exchange_reports(&mut self, now: Timestamp) {
         if now < self.next_report_at {
             return;
@@ -167,9 +176,6 @@ impl<Id: Copy + Eq> Client<Id> {
             .reduce(|left, right| left | right);
         let controller_count = self.connections.len() as u32;
         for (index, connection) in &mut self.connections {
-            if let Some(is_late) = connection.has_late_audio.take() {
-                self.monitor.record_result(index, is_late);
-            }
             let other_loads = loads.iter().filter(|(other, _)| *other != index);
             connection.report = Some(ClientReport {
                 other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),

@@ -1,8 +1,6 @@
 //! Queues the agent's frames, and plays those that are due.
 
-use std::time::Duration;
-
-use kiln_protocol::frame::{AgentFrame, LONG_FENCE_AGE, PLAYOUT_LEASE};
+use kiln_protocol::frame::{AgentFrame, LONG_FENCE_AGE};
 use kiln_protocol::ingest::{SetFence, client_control};
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
@@ -11,9 +9,6 @@ use crate::call::{Route, State};
 use crate::playout_timer::compute_next_tick;
 use crate::{CallHandle, ClientEvent};
 
-/// Audio that the fence has held for this long counts against its controller. A short pause of
-/// either process does not.
-const LATE_AUDIO_TIMEOUT: Duration = Duration::from_millis(250);
 /// Older caller frames precede any stamp that the long fence accepts.
 const FLAGGED_FRAME_COUNT: usize =
     (LONG_FENCE_AGE.as_millis() / FRAME_DURATION.as_millis()) as usize;
@@ -172,7 +167,6 @@ impl<Id: Copy + Eq> Client<Id> {
             && let Some((epoch, index, audio)) = call.playout.pop_frame(now, self.input_read_at)
         {
             call.held_since = None;
-            connection.has_late_audio.get_or_insert(false);
             self.metrics.played_frame_count += 1;
             return Some(ClientEvent::AgentFrame {
                 call: handle,
@@ -183,19 +177,13 @@ impl<Id: Copy + Eq> Client<Id> {
         }
         let clock = self.monitor.read_clock(now);
         self.metrics.hold_count += u64::from(call.held_since.is_none());
-        let mut is_late = clock - *call.held_since.get_or_insert(clock) >= LATE_AUDIO_TIMEOUT;
+        call.held_since.get_or_insert(clock);
         // A controller without `Downlink.stamp_us` renews a stamp only by sending the frames again.
         if connection.stamp.is_none() {
-            is_late = true;
             self.metrics.dropped_frame_count += 1;
             self.metrics.rewind_count += 1;
             let rewind = call.playout.rewind_frames();
             connection.push_control(route.stream, client_control::Kind::Rewind(rewind));
-        }
-        // A lease also expires while a call rings, which is not the controller's fault.
-        let backlog = FRAME_DURATION * call.unacknowledged_frames.len() as u32;
-        if is_late && (has_lease || backlog >= PLAYOUT_LEASE / 2) {
-            connection.has_late_audio = Some(true);
         }
         None
     }

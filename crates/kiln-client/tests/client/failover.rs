@@ -45,31 +45,49 @@ fn silent_zone_costs_one_timeout_and_no_frame() {
 }
 
 #[test]
-fn slow_log_moves_a_call_only_after_the_longer_timeout() {
+fn stalled_call_moves_only_after_the_stall_timeout() {
     let mut harness = Harness::new(2, 10);
     let calls = harness.open_calls(1);
     harness.controllers[0].is_log_unavailable = true;
     harness.send_audio(&calls, 120);
     assert_eq!(harness.client.metrics().failover_count, 0);
-    harness.send_audio(&calls, 10);
-    assert_eq!(harness.logs[0].frames.len(), 130);
+    harness.send_audio(&calls, 60);
+    assert_eq!(harness.logs[0].frames.len(), 180);
 }
 
 #[test]
-fn stalled_calls_leave_a_live_controller_only_after_a_trial_succeeds() {
-    let mut harness = Harness::new(3, 1000);
-    let calls = harness.open_calls(1000);
-    for controller in &mut harness.controllers {
-        controller.is_log_unavailable = true;
+fn stalled_calls_move_only_while_most_other_controllers_have_spare_budget() {
+    for (overloaded_count, limit, expected) in [
+        (6, 1000, 0),
+        (4, 1000, 0),
+        (1, 0, 0),
+        (1, 10, 50),
+        (1, 1000, 100),
+    ] {
+        let mut harness = Harness::new(6, 0);
+        harness.controllers[0].capacity = 100;
+        harness.advance_ms(1);
+        let calls = harness.open_calls(100);
+        for (index, controller) in harness.controllers.iter_mut().enumerate() {
+            (controller.limit, controller.is_overloaded) = (Some(limit), index < overloaded_count);
+        }
+        harness.controllers[0].is_log_unavailable = true;
+        harness.send_audio(&calls, 240);
+        let failover_count = harness.client.metrics().failover_count;
+        assert_eq!(failover_count, expected, "{overloaded_count}, {limit}");
     }
-    harness.send_audio(&calls, 170);
-    assert_eq!(harness.client.metrics().failover_count, 1);
+}
 
-    for controller in &mut harness.controllers[1..] {
-        controller.is_log_unavailable = false;
+#[test]
+fn takeover_in_progress_is_not_abandoned() {
+    let mut harness = Harness::new(3, 10);
+    let calls = harness.open_calls(1);
+    for controller in &mut harness.controllers {
+        controller.ignores_resumes = true;
     }
-    harness.send_audio(&calls, 25);
-    assert!(harness.logs.iter().all(|log| log.frames.len() == 195));
+    harness.client.handle_disconnected(harness.now, 0);
+    harness.send_audio(&calls, 400);
+    assert_eq!(harness.logs[0].resume_counters, [1]);
 }
 
 #[test]
@@ -127,10 +145,7 @@ fn call_without_a_quorum_waits_for_the_resume_timeout() {
     harness.controllers[0].is_log_unavailable = false;
     harness.send_audio(&calls, 50);
     assert_eq!(harness.logs[0].frames.len(), timeout_frame_count + 50);
-    assert!(
-        (2..40).contains(&harness.logs[0].resume_counters[0]),
-        "attempts must back off"
-    );
+    assert_eq!(harness.logs[0].resume_counters, []);
 
     harness.controllers[0].is_log_unavailable = true;
     harness.send_audio(&calls, timeout_frame_count + 105);
@@ -226,7 +241,8 @@ fn stalled_call_stays_while_no_controller_has_a_quorum() {
     harness.send_audio(&calls, 300);
     assert_eq!(harness.client.metrics().failover_count, 0);
     harness.controllers[1].lacks_quorum = false;
-    harness.send_audio(&calls, 1);
+    harness.controllers[1].is_log_unavailable = false;
+    harness.send_audio(&calls, 65);
     assert_eq!(harness.client.metrics().failover_count, 1);
 }
 
@@ -242,46 +258,46 @@ fn resumes_avoid_a_controller_that_lacks_a_quorum() {
 }
 
 #[test]
-fn stalled_calls_reach_a_working_controller_in_time_although_all_are_overloaded() {
-    for (lacks_quorum, frame_count) in [(true, 240), (false, 370)] {
+fn calls_leave_a_controller_that_alone_lacks_their_log_group_although_all_are_overloaded() {
+    // Every call is in group 0.
+    for (quorum_group_mask, expected) in [(0, 500), (0b10, 500), (0b01, 0)] {
         let mut harness = Harness::new(2, 500);
         let calls = harness.open_calls(500);
         for controller in &mut harness.controllers {
             controller.is_overloaded = true;
         }
-        harness.controllers[0].is_log_unavailable = true;
-        harness.controllers[0].lacks_quorum = lacks_quorum;
-        harness.send_audio(&calls, frame_count);
-        assert!(
-            harness
-                .logs
-                .iter()
-                .all(|log| log.frames.len() == frame_count)
-        );
+        harness.controllers[0].quorum_group_mask = Some(quorum_group_mask);
+        harness.send_audio(&calls, 60);
+        assert_eq!(harness.controllers[1].streams.len(), expected);
     }
 }
 
 #[test]
-fn calls_spread_to_a_restarted_controller_and_then_stay() {
-    let mut harness = Harness::new(3, 1000);
-    for controller in &mut harness.controllers {
-        controller.limit = Some(300);
+fn restarted_controller_gets_only_the_lasting_excess_of_the_others() {
+    for (limit, expected_counts) in [(300, 0..=0), (200, 150..=200)] {
+        let mut harness = Harness::new(3, 1000);
+        for controller in &mut harness.controllers {
+            controller.limit = Some(300);
+        }
+        harness.controllers[2].is_silent = true;
+        harness.advance_ms(540);
+        let calls = harness.open_calls(600);
+        harness.controllers[2].is_silent = false;
+        for controller in &mut harness.controllers {
+            controller.limit = Some(limit);
+        }
+        harness.send_audio(&calls, 240);
+        assert_eq!(harness.controllers[2].streams.len(), 0);
+        harness.send_audio(&calls, 350);
+        let call_count = harness.controllers[2].streams.len();
+        assert!(expected_counts.contains(&call_count), "{call_count}");
+        let metrics = harness.client.metrics();
+        assert_eq!(
+            (metrics.failover_count, metrics.rebalance_count),
+            (0, call_count as u64)
+        );
+        assert!(harness.logs.iter().all(|log| log.frames.len() >= 589));
     }
-    harness.controllers[2].is_silent = true;
-    harness.advance_ms(540);
-    let calls = harness.open_calls(600);
-    harness.controllers[2].is_silent = false;
-    harness.send_audio(&calls, 90);
-    assert_eq!(harness.controllers[2].streams.len(), 0);
-    harness.send_audio(&calls, 500);
-    let call_count = harness.controllers[2].streams.len();
-    assert!((150..=200).contains(&call_count), "{call_count}");
-    let metrics = harness.client.metrics();
-    assert_eq!(
-        (metrics.failover_count, metrics.rebalance_count),
-        (0, call_count as u64)
-    );
-    assert!(harness.logs.iter().all(|log| log.frames.len() >= 589));
 }
 
 #[test]

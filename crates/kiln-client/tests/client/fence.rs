@@ -115,7 +115,8 @@ fn older_epoch_does_not_follow_a_newer_one() {
 #[test]
 fn continually_late_audio_moves_the_call_and_mutes_the_old_controller() {
     let harness = &mut start_call();
-    for _ in 0..22 {
+    harness.controllers[0].round_trip_ms = 200;
+    for _ in 0..56 {
         assert!(!deliver_frame(harness, EPOCH, 0, 200));
     }
     assert_eq!(harness.controllers[1].streams.len(), 1);
@@ -133,34 +134,12 @@ fn caller_frames_carry_the_playout_position() {
 }
 
 #[test]
-fn silent_call_leaves_a_controller_whose_other_audio_is_late() {
-    let harness = &mut Harness::new(2, 2);
-    harness.open_calls(3);
-    for index in 0..70 {
-        let frame = AgentFrame {
-            stream: 0,
-            epoch: EPOCH,
-            index,
-            stamp_us: harness.now.as_micros(),
-            audio: SILENCE,
-        };
-        harness.controllers[1].frames.push(frame);
-        harness.controllers[0].frames.push(AgentFrame {
-            index: 0,
-            stamp_us: 0,
-            ..frame
-        });
-        harness.advance_ms(20);
-    }
-    assert_eq!(harness.controllers[1].streams.len(), 3);
-}
-
-#[test]
-fn calls_with_late_audio_leave_within_440_ms_whatever_their_index() {
+fn calls_with_late_audio_leave_a_delayed_link_together_whatever_their_index() {
     let harness = &mut Harness::new(2, 100);
     harness.open_calls(60);
     let stream_count = harness.controllers[0].streams.len() as u32;
-    for _ in 0..22 {
+    harness.controllers[0].round_trip_ms = 200;
+    for _ in 0..56 {
         (harness.controllers[0].frames).extend((0..stream_count).map(|stream| AgentFrame {
             stream,
             epoch: EPOCH,
@@ -174,22 +153,13 @@ fn calls_with_late_audio_leave_within_440_ms_whatever_their_index() {
 }
 
 #[test]
-fn late_audio_moves_no_call_to_a_controller_that_is_late_or_is_overloaded() {
+fn late_audio_moves_no_call_from_an_overloaded_controller_or_to_a_late_one() {
     for is_overloaded in [false, true] {
-        let harness = &mut Harness::new(2, 1);
-        harness.open_calls(2);
-        harness.controllers[1].is_overloaded = is_overloaded;
+        let harness = &mut start_call();
+        harness.controllers[0].round_trip_ms = 200;
+        harness.controllers[0].is_overloaded = is_overloaded;
+        harness.controllers[1].round_trip_ms = if is_overloaded { 0 } else { 200 };
         for _ in 0..200 {
-            if !is_overloaded {
-                harness.controllers[1].frames.push(AgentFrame {
-                    stream: 0,
-                    epoch: EPOCH,
-                    index: 0,
-                    stamp_us: 0,
-                    audio: SILENCE,
-                });
-            }
-
             assert!(!deliver_frame(harness, EPOCH, 0, 200));
         }
         assert_eq!(harness.client.metrics().failover_count, 0);

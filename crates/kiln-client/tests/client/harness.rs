@@ -22,10 +22,16 @@ pub struct Controller {
     pub is_overloaded: bool,
     /// The limit in `Downlink.load`. `None` reports no load.
     pub limit: Option<u32>,
+    /// The calls of other clients in `Downlink.load`.
+    pub foreign_call_count: u32,
     pub lacks_quorum: bool,
     pub is_log_unavailable: bool,
+    /// The log holds each frame for this long.
+    pub log_delay_ms: u64,
     /// Every call has another owner, so a source can only attach.
     pub has_other_owners: bool,
+    /// No takeover completes.
+    pub ignores_resumes: bool,
     pub quorum_group_mask: Option<u64>,
     /// The round trip that the echoed clock shows.
     pub round_trip_ms: u64,
@@ -37,6 +43,7 @@ pub struct Controller {
     pub rewinds: Vec<Rewind>,
     pub controls: Vec<ControllerControl>,
     pub frames: Vec<AgentFrame>,
+    unlogged_frames: Vec<UplinkFrame>,
     acks: Vec<FrameAck>,
     closing_streams: Vec<u32>,
 }
@@ -84,8 +91,15 @@ impl Harness {
         capacity: usize,
         settings: ClientSettings,
     ) -> Self {
+        let mut harness = Self::connect(controller_count, capacity, Client::new(settings, 1));
+        harness.advance_ms(2100);
+        harness
+    }
+
+    /// Connects `client` to controllers that have sent nothing yet.
+    pub fn connect(controller_count: usize, capacity: usize, client: Client<usize>) -> Self {
         let mut harness = Self {
-            client: Client::new(settings, 1),
+            client,
             now: Timestamp::from_millis(10_000),
             controllers: (0..controller_count)
                 .map(|_| Controller {
@@ -102,7 +116,6 @@ impl Harness {
                 .client
                 .handle_connected(harness.now, index, index as u32 % 3);
         }
-        harness.advance_ms(2100);
         harness
     }
 
@@ -162,6 +175,10 @@ impl Controller {
         if matches!(kind, Reply::Released(_)) && self.streams.remove(&stream).is_none() {
             return;
         }
+        if matches!(kind, Reply::Released(_)) {
+            self.unlogged_frames
+                .retain(|frame| { frame.stream } != stream);
+        }
         self.controls.push(ControllerControl {
             stream,
             kind: Some(kind),
@@ -176,10 +193,15 @@ impl Controller {
         }
         let confirmations = uplink.fence_confirmations.iter();
         (self.confirmed_serials).extend(confirmations.map(|confirmation| confirmation.serial));
+        (self.unlogged_frames).extend_from_slice(parse_packed(&uplink.frames).unwrap());
         if self.is_log_unavailable {
             return self.closing_streams.clear();
         }
-        for &UplinkFrame { stream, frame } in parse_packed(&uplink.frames).unwrap() {
+        let is_due = |unlogged: &mut UplinkFrame| {
+            self.log_delay_ms == 0
+                || unlogged.frame.client_clock_us + self.log_delay_ms * 1000 <= uplink.clock_us
+        };
+        for UplinkFrame { stream, frame } in self.unlogged_frames.extract_if(.., is_due) {
             if let Some(index) = self.streams.get(&stream) {
                 assert_eq!(
                     { frame.sequence },
@@ -240,6 +262,9 @@ impl Controller {
                 }
                 log.leg += u32::from(resume.leg.is_none());
                 log.resume_counters.push(resume.resume_counter);
+                if self.ignores_resumes {
+                    return None;
+                }
                 assert_eq!(
                     self.streams.insert(stream, index),
                     None,
@@ -276,7 +301,7 @@ impl Controller {
             stamp_us: self.sends_stamps.then_some(clock_us),
             quorum_group_mask: self.quorum_group_mask,
             load: self.limit.map(|limit| NodeLoad {
-                call_count: self.streams.len() as u32,
+                call_count: self.streams.len() as u32 + self.foreign_call_count,
                 limit,
             }),
             controls: std::mem::take(&mut self.controls),

@@ -5,4 +5,5 @@ mod failover;
 mod fence;
 mod harness;
 mod long_fence;
+mod mesh;
 mod slow_links;

@@ -25,36 +25,27 @@ fn run_with_round_trips(harness: &mut Harness, round_trips_ms: [u64; 3], duratio
 }
 
 #[test]
-fn calls_leave_a_slow_link_for_a_healthy_one_although_it_is_full_and_overloaded() {
-    let harness = &mut start_calls();
-    harness.controllers[2].limit = Some(5);
-    harness.controllers[2].is_overloaded = true;
-    run_with_round_trips(harness, [150, 150, 0], 900);
-    assert_eq!(harness.client.metrics().failover_count, 0);
-    run_with_round_trips(harness, [150, 150, 150], 50);
-    run_with_round_trips(harness, [150, 150, 0], 1100);
-    assert_eq!(harness.controllers[2].streams.len(), 20);
-    harness.open_calls(1);
-    assert_eq!(harness.controllers[2].streams.len(), 21);
+fn calls_leave_a_controller_that_has_long_been_late_only_for_spare_budget() {
+    for (limit, is_overloaded, expected) in [(100, false, 20), (5, false, 5), (100, true, 0)] {
+        let harness = &mut start_calls();
+        harness.controllers[2].limit = Some(limit);
+        harness.controllers[2].is_overloaded = is_overloaded;
+        run_with_round_trips(harness, [300, 300, 0], 4900);
+        assert_eq!(harness.client.metrics().failover_count, 0);
+        run_with_round_trips(harness, [300, 300, 0], 3000);
+        assert_eq!(harness.controllers[2].streams.len(), expected);
+    }
 }
 
 #[test]
-fn calls_whose_audio_passes_the_long_fence_leave_a_slow_link_only_for_spare_capacity() {
-    for (round_trip_ms, is_overloaded, expected) in
-        [(150, true, 0), (150, false, 20), (300, true, 20)]
-    {
-        let harness = &mut start_calls();
-        for controller in &mut harness.controllers {
-            controller.sends_stamps = true;
-        }
-        harness.controllers[2].is_overloaded = is_overloaded;
-        run_with_round_trips(harness, [round_trip_ms, round_trip_ms, 0], 5000);
-        assert_eq!(
-            harness.controllers[2].streams.len(),
-            expected,
-            "round_trip_ms={round_trip_ms}"
-        );
+fn lateness_of_overloaded_controllers_is_not_a_slow_link() {
+    let harness = &mut start_calls();
+    for controller in &mut harness.controllers {
+        controller.is_overloaded = true;
     }
+    run_with_round_trips(harness, [300; 3], 8000);
+    assert_eq!(harness.client.get_best_link_state(), LinkState::Healthy);
+    assert_eq!(harness.client.metrics().failover_count, 0);
 }
 
 #[test]
@@ -78,7 +69,7 @@ fn earlier_faults_avoid_a_controller_only_while_most_are_healthy() {
         run_with_round_trips(harness, [0; 3], 3000);
     }
     assert_eq!(harness.client.link_monitor().get_state(2), LinkState::Slow);
-    run_with_round_trips(harness, [150, 150, 0], 4100);
+    run_with_round_trips(harness, [150, 150, 0], 6100);
     assert_eq!(harness.controllers[2].streams.len(), 20);
 }
 
@@ -202,14 +193,23 @@ fn expired_lease_without_a_backlog_does_not_count_against_the_controller() {
 }
 
 #[test]
-fn call_leaves_a_controller_whose_late_acknowledgements_stop_its_audio() {
-    let harness = &mut Harness::new(3, 100);
-    let calls = harness.open_calls(1);
-    harness.controllers[0].is_log_unavailable = true;
-    // This is shorter than the stall timeout, which a trickle of acknowledgements would restart.
-    play_reply(harness, &calls, 100);
-    assert_eq!(harness.controllers[0].streams.len(), 0);
-    assert_eq!(harness.logs[0].frames.len(), 100);
+fn acknowledgements_that_outlast_the_lease_move_a_call_only_if_the_others_have_a_quick_log() {
+    for is_log_slow_for_all in [false, true] {
+        let harness = &mut Harness::new(3, 100);
+        let calls = harness.open_calls(1);
+        for (index, controller) in harness.controllers.iter_mut().enumerate() {
+            if index == 0 || is_log_slow_for_all {
+                (controller.log_delay_ms, controller.is_overloaded) = (700, true);
+            }
+        }
+        harness.send_audio(&calls, 250);
+        assert_eq!(harness.client.metrics().failover_count, 0);
+        harness.send_audio(&calls, 100);
+        assert_eq!(
+            harness.controllers[0].streams.len(),
+            is_log_slow_for_all.into()
+        );
+    }
 }
 
 #[test]
@@ -231,6 +231,7 @@ fn call_without_audio_moves_to_a_full_controller() {
         for controller in &mut harness.controllers[1..] {
             (controller.limit, controller.is_overloaded) = (Some(0), is_lossy);
         }
+        harness.controllers[0].round_trip_ms = if is_lossy { 0 } else { 200 };
         for _ in 0..200 {
             let counts = PacketCounts {
                 sent_count: 5,

@@ -10,13 +10,13 @@ use kiln_protocol::ingest::{
 use kiln_protocol::{ConnectionId, Timestamp};
 use zerocopy::IntoBytes;
 
+use super::intervals::{HEARTBEAT_INTERVAL, Intervals};
 use crate::error::ProtocolError;
 use crate::output::OutputQueue;
 
 /// The highest stream number on a connection.
 pub(crate) const MAX_STREAM: u32 = (1 << 18) - 1;
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
-/// The interval between batches of acknowledgements, fences and audio that continues a segment.
+/// The least interval between batches of acknowledgements, fences and audio that continues a segment.
 const BATCH_INTERVAL: Duration = Duration::from_millis(8);
 
 pub(crate) struct ClientConnection {
@@ -25,10 +25,16 @@ pub(crate) struct ClientConnection {
     /// See `Uplink::instance_id`; 0 without one.
     pub instance_id: u64,
     pub draining_since: Option<Timestamp>,
+    /// Since when the gateway has reported an excessive load.
+    pub overloaded_since: Option<Timestamp>,
     /// The clock of the latest uplink.
     pub clock_us: u64,
     pub last_heard_at: Timestamp,
     pub has_long_fence: bool,
+    pub accepts_intervals: bool,
+    /// The latest `Downlink.idle_interval_ms`.
+    pub idle_interval: Duration,
+    batch_interval: Duration,
     /// The link is not `Down`.
     pub is_live: bool,
     pub report: Option<ClientReport>,
@@ -39,10 +45,11 @@ pub(crate) struct ClientConnection {
     pub packet_counts: Option<PacketCounts>,
     /// The call index of each stream.
     streams: Vec<Option<u32>>,
+    /// The number of `streams` that have a call.
+    call_count: usize,
     controls: Vec<ControllerControl>,
     adoptions: Vec<Adopt>,
-    /// Goes with the next heartbeat at the latest.
-    pub unanswered_calls: Vec<Adopt>,
+    unanswered_calls: Vec<Adopt>,
     acks: BytesMut,
     frames: BytesMut,
     flushed_at: Timestamp,
@@ -56,9 +63,13 @@ impl ClientConnection {
             gateway_name,
             instance_id: 0,
             draining_since: None,
+            overloaded_since: None,
             clock_us: 0,
             last_heard_at: now,
             has_long_fence: false,
+            accepts_intervals: false,
+            idle_interval: Duration::ZERO,
+            batch_interval: BATCH_INTERVAL,
             is_live: true,
             report: None,
             max_gateway_load: None,
@@ -66,6 +77,7 @@ impl ClientConnection {
             controller_id: 0,
             packet_counts: None,
             streams: Vec::new(),
+            call_count: 0,
             controls: Vec::new(),
             adoptions: Vec::new(),
             unanswered_calls: Vec::new(),
@@ -81,6 +93,10 @@ impl ClientConnection {
         self.streams
             .get(stream as usize)?
             .map(|index| index as usize)
+    }
+
+    pub fn has_calls(&self) -> bool {
+        self.call_count > 0
     }
 
     pub fn list_call_indexes(&self) -> Vec<usize> {
@@ -103,7 +119,10 @@ impl ClientConnection {
         if self.streams.len() <= stream as usize {
             self.streams.resize(stream as usize + 1, None);
         }
-        self.streams[stream as usize] = call_index.map(|index| index as u32);
+        let entry = &mut self.streams[stream as usize];
+        self.call_count += usize::from(call_index.is_some());
+        self.call_count -= usize::from(entry.is_some());
+        *entry = call_index.map(|index| index as u32);
     }
 
     pub fn push_control(&mut self, stream: u32, kind: controller_control::Kind) {
@@ -137,6 +156,11 @@ impl ClientConnection {
         self.flush_at = Timestamp::ZERO;
     }
 
+    pub fn push_unanswered_call(&mut self, call: Adopt) {
+        self.unanswered_calls.push(call);
+        self.schedule_flush(false);
+    }
+
     #[inline]
     pub fn push_ack(&mut self, ack: FrameAck) {
         self.acks.extend_from_slice(ack.as_bytes());
@@ -154,13 +178,26 @@ impl ClientConnection {
         self.flush_at = if is_urgent {
             Timestamp::ZERO
         } else {
-            self.flush_at.min(self.flushed_at + BATCH_INTERVAL)
+            self.flush_at.min(self.flushed_at + self.batch_interval)
         };
     }
 
     /// `status` has the fields that are the same for all clients.
-    pub fn flush_batch(&mut self, status: &Downlink, now: Timestamp, outputs: &mut OutputQueue) {
+    pub fn flush_batch(
+        &mut self,
+        status: &Downlink,
+        intervals: Intervals,
+        now: Timestamp,
+        outputs: &mut OutputQueue,
+    ) {
+        let batch_interval = intervals.batch.filter(|_| self.accepts_intervals);
+        let idle_interval =
+            (intervals.idle).filter(|_| self.accepts_intervals && !self.has_calls());
+        self.batch_interval = batch_interval.unwrap_or_default().max(BATCH_INTERVAL);
+        self.idle_interval = idle_interval.unwrap_or_default();
         let downlink = Downlink {
+            batch_interval_ms: batch_interval.map(|interval| interval.as_millis() as u32),
+            idle_interval_ms: idle_interval.map(|interval| interval.as_millis() as u32),
             echoed_clock_us: (self.clock_us != 0).then_some(self.clock_us),
             stamp_us: self.has_long_fence.then_some(self.clock_us),
             uplink_age_us: Some((now - self.last_heard_at).as_micros() as u64),
@@ -176,6 +213,7 @@ impl ClientConnection {
             ..status.clone()
         };
         outputs.push_message(self.connection, &downlink);
-        (self.flushed_at, self.flush_at) = (now, now + HEARTBEAT_INTERVAL);
+        self.flushed_at = now;
+        self.flush_at = now + idle_interval.unwrap_or(HEARTBEAT_INTERVAL);
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_call::Call;
-use kiln_liveness::{AvoidanceReason, LinkState, Load, Purpose};
+use kiln_liveness::{AvoidanceReason, LinkState, Load, MOVE_DELAY, Purpose};
 use kiln_media::{GatewayHealth, Gateways, Route};
 use kiln_protocol::Timestamp;
 use kiln_protocol::record::SourceStarted;
@@ -12,8 +12,6 @@ use super::{Clients, get_gateway_report};
 
 /// For this long, a draining gateway's calls move only while their callers listen.
 const QUIET_DRAIN_PERIOD: Duration = Duration::from_secs(15);
-/// A move interrupts the agent, so only a gateway this far above its limit sheds calls.
-const MAX_LOAD_RATIO: f64 = 1.1;
 
 impl Clients {
     pub fn is_gateway_live(&self, name: &str) -> bool {
@@ -46,7 +44,9 @@ impl Clients {
         } else if self.monitor.get_state(index) == LinkState::Slow && !has_recovered {
             Some(Purpose::Evacuation)
         } else {
-            (load.compute_ratio() > MAX_LOAD_RATIO).then_some(Purpose::Rebalance(load))
+            (self[index].overloaded_since)
+                .filter(|time| self[index].last_heard_at - *time >= MOVE_DELAY)
+                .map(|_| Purpose::Rebalance(load))
         }
     }
 }

@@ -3,15 +3,20 @@
 mod connection;
 mod gateway_placement;
 mod gateways;
+mod intervals;
 mod refusals;
 
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use kiln_liveness::{Candidate, Heartbeat, LinkMonitor, LinkState, Load, Purpose, place_call};
+use kiln_liveness::{
+    Affinity, Candidate, Heartbeat, LinkMonitor, LinkState, Load, Purpose, place_call,
+};
 use kiln_media::Route;
 use kiln_protocol::ingest::controller_control::Kind as Control;
-use kiln_protocol::ingest::{ClientReport, GatewayReport, RefusalReason, Refused, Uplink};
+use kiln_protocol::ingest::{
+    ClientReport, Downlink, GatewayReport, RefusalReason, Refused, Uplink,
+};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::{ConnectionId, Timestamp};
 use rand::SeedableRng;
@@ -21,6 +26,8 @@ use slab::Slab;
 
 pub(crate) use self::connection::{ClientConnection, MAX_STREAM};
 pub(crate) use self::gateways::GatewayView;
+use self::intervals::Intervals;
+use crate::output::OutputQueue;
 
 /// The silence after which a client is `Down`.
 pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,7 +41,8 @@ pub(crate) struct Clients {
     pub refusals: refusals::RefusalCounter,
     controller_id: u32,
     has_new_report: bool,
-
+    /// A client has become `Down` since the last [`Self::poll_client_loss`].
+    has_lost_client: bool,
     rng: SmallRng,
 }
 
@@ -47,16 +55,17 @@ impl Clients {
             refusals: Default::default(),
             controller_id: seed as u32,
             has_new_report: false,
+            has_lost_client: false,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
 
-    pub fn insert_client(&mut self, client: ClientConnection, now: Timestamp) {
+    pub fn insert_client(&mut self, client: ClientConnection, zone: u32, now: Timestamp) {
         let connection = client.connection;
         let index = self.connections.insert(client);
         self.connections[index].controller_id = self.controller_id;
         self.indexes.insert(connection, index);
-        self.monitor.add_peer(index);
+        self.monitor.add_peer_in_zone(index, zone);
         self.monitor
             .record_heartbeat(now, index, Heartbeat::default());
     }
@@ -116,11 +125,15 @@ impl Clients {
         }
         client.instance_id = uplink.instance_id();
         client.has_long_fence = uplink.has_long_fence();
+        client.accepts_intervals = uplink.accepts_intervals();
+        client.overloaded_since = (Load::from(get_gateway_report(client).load).is_excessive())
+            .then(|| client.overloaded_since.unwrap_or(now));
         client.draining_since =
             (get_gateway_report(client).is_draining).then(|| client.draining_since.unwrap_or(now));
         let heartbeat = Heartbeat {
             outbound_silence: Duration::from_micros(uplink.downlink_age_us()),
             is_late: get_gateway_report(client).is_slow,
+            idle_interval: client.idle_interval,
         };
         self.monitor.record_heartbeat(now, index, heartbeat);
         client.is_live = self.monitor.get_state(index) != LinkState::Down;
@@ -130,9 +143,30 @@ impl Clients {
     pub fn update_links(&mut self, now: Timestamp) -> Duration {
         let pause = self.monitor.update_links(now);
         for (index, client) in &mut self.connections {
-            client.is_live = self.monitor.get_state(index) != LinkState::Down;
+            let is_live = self.monitor.get_state(index) != LinkState::Down;
+            self.has_lost_client |= std::mem::replace(&mut client.is_live, is_live) && !is_live;
         }
         pause
+    }
+
+    /// Returns whether a client has become `Down` since the last call.
+    pub fn poll_client_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost_client)
+    }
+
+    /// Sends the batches and heartbeats that are due, each with the fields of `status`.
+    pub fn flush_batches(&mut self, status: &Downlink, now: Timestamp, outputs: &mut OutputQueue) {
+        let live_clients = self.connections.iter().filter(|(_, client)| client.is_live);
+        let active_count = live_clients
+            .filter(|(_, client)| client.has_calls())
+            .count();
+        let idle_count = self.connections.len() - active_count;
+        let intervals = Intervals::new(active_count as u32, idle_count as u32);
+        for (_, client) in &mut self.connections {
+            if client.flush_at <= now {
+                client.flush_batch(status, intervals, now, outputs);
+            }
+        }
     }
 
     /// Returns whether a report has arrived since the last call, or none is to be expected.
@@ -181,7 +215,7 @@ impl Clients {
                 index,
                 state: self.monitor.get_state(index),
                 accepts_moves: self.monitor.is_stable(index) && !report.is_slow,
-                is_local: false,
+                affinity: Affinity::None,
                 load: report.load.into(),
             });
         place_call(purpose, candidates, &mut self.rng)

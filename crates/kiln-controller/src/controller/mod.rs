@@ -140,7 +140,7 @@ impl Controller {
             Ok(Service::Ingest) => {
                 let gateway_name = (hello.role() == Role::Gateway).then(|| hello.name.clone());
                 let client = ClientConnection::new(connection, gateway_name, now);
-                self.clients.insert_client(client, now);
+                self.clients.insert_client(client, hello.zone, now);
             }
             Ok(Service::Worker) => self.scheduler.handle_accepted(
                 connection,
@@ -234,7 +234,7 @@ impl Controller {
                 _ = self.drive_call(index, Call::handle_timeout);
             }
         }
-        if now >= self.next_scan_at {
+        if self.clients.poll_client_loss() || now >= self.next_scan_at {
             self.next_scan_at = now + SCAN_INTERVAL;
             self.check_gateways();
             self.advance_hang_ups();
@@ -372,13 +372,7 @@ impl Controller {
                 .then(|| self.scheduler.compute_stage_mask()),
             ..Default::default()
         };
-        for (_, client) in self
-            .clients
-            .iter_mut()
-            .filter(|(_, client)| client.flush_at <= now)
-        {
-            client.flush_batch(&status, now, &mut self.outputs);
-        }
+        self.clients.flush_batches(&status, now, &mut self.outputs);
         while let Some((connection, payload)) = self.writer.poll_transmit() {
             self.outputs.push(Output::Send {
                 connection,

@@ -311,7 +311,7 @@ impl Controller {
         for (_, client) in self.clients.iter_mut() {
             if client.is_live && client.gateway_name.is_some() && !adoption.carrier_state.is_empty()
             {
-                client.unanswered_calls.push(adoption.clone());
+                client.push_unanswered_call(adoption.clone());
             }
         }
     }
@@ -331,15 +331,16 @@ impl Controller {
         let purpose = (owner_index.filter(|_| !has_owner_failed))
             .and_then(|index| self.clients.find_move_purpose(index))
             .unwrap_or(Purpose::Failover);
-        let mut excluded_indexes: Vec<_> = excluded
+        let excluded_indexes: Vec<_> = excluded
             .iter()
             .map(|route| route.client_index as usize)
             .collect();
-        if has_owner_failed && owner.is_some() {
-            // Starved gateways are silent in turn, so only a stable one is better than a silent one.
-            let indexes = self.clients.iter().map(|(index, _)| index);
-            excluded_indexes
-                .extend(indexes.filter(|index| !self.clients.monitor.is_stable(*index)));
+        // Starved gateways are silent in turn, so a silent one is replaced only while another is stable.
+        let is_stable = |(index, _)| {
+            self.clients.monitor.is_stable(index) && !excluded_indexes.contains(&index)
+        };
+        if has_owner_failed && owner.is_some() && !self.clients.iter().any(is_stable) {
+            return;
         }
         let target_index = [standby_index, None].into_iter().find_map(|only_index| {
             self.clients.choose_gateway(purpose, |index| {

@@ -32,6 +32,7 @@ impl Pool {
         (worker.is_overdue, worker.is_silent, worker.probed_at) = (false, false, None);
         worker.is_link_late = round_trip > Some(MAX_LINK_DELAY);
         let heartbeat = Heartbeat {
+            idle_interval: Duration::ZERO,
             is_late: worker.is_link_late,
             ..Heartbeat::default()
         };
@@ -164,7 +165,7 @@ impl Pool {
         let trusted_count = match self.monitor.compute_trusted_share(index) {
             _ if !is_steering => u32::MAX,
             // Choosing another worker for a new request costs little, so one late message is enough.
-            _ if worker.is_link_late && !self.monitor.is_in_grace_period() => 0,
+            _ if worker.is_link_late && !self.monitor.has_recent_stall() => 0,
             share if share < 1.0 => 1 + (share * f64::from(worker.load.slot_count)) as u32,
             _ => u32::MAX,
         };

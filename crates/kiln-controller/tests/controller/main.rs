@@ -5,6 +5,7 @@ mod cluster;
 mod gateways;
 mod handover;
 mod ingest;
+mod intervals;
 mod redirects;
 mod sources;
 mod takeover;

@@ -101,6 +101,12 @@ impl ControllerState {
         self.send_control(Reply::Released(Released { is_closed: true }));
     }
 
+    /// Releases the open call, as a controller does whose log refuses its writes.
+    pub fn release_call(&mut self) {
+        self.send_control(Reply::Released(Released { is_closed: false }));
+        self.paths.as_mut().unwrap().detach_routes(|_| true);
+    }
+
     pub fn request_end(&mut self, reason: CloseReason) {
         self.send_control(Reply::EndCall(EndCall {
             reason: reason.into(),

@@ -601,6 +601,7 @@ fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
     // This carrier would not answer the re-INVITE of a new owner after the BYE.
     cluster.lock_controller().adopter_name = Some("none".to_owned());
     cluster.lock_controller().is_log_stalled = true;
+    cluster.lock_controller().release_call();
     wait_until(|| gateway.node.get_status().counters["failovers"] >= 1);
     carrier.send_audio(parse_media_address(&answer), 1, 2);
     receive_apology(&gateway, &carrier, &answer);
@@ -1007,6 +1008,7 @@ fn frames_of_a_stalled_call_are_logged_although_an_adopter_finds_the_dialog_ende
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut carrier, answer) = start_call(&cluster, &gateways[0]);
     cluster.lock_controller().is_log_stalled = true;
+    cluster.lock_controller().release_call();
     wait_until(|| gateways[0].node.get_status().counters["failovers"] >= 1);
     // A late frame of constant samples would count as silence.
     let mut packet = build_rtp_packet(1, 2);

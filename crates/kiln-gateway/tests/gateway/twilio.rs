@@ -455,6 +455,7 @@ fn redirect_continues_a_stalled_call_without_an_apology_once_the_retained_frames
     cluster.lock_controller().is_log_stalled = true;
     let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
     // The call has left the controller, so only the gateway has the next frame.
+    cluster.lock_controller().release_call();
     wait_until(|| gateways[0].node.get_status().counters["failovers"] >= 1);
     stream.send_audio(20, &[2; 160]);
     stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);

@@ -199,3 +199,51 @@ fn timeout_is_doubled_while_several_peers_have_recently_stalled() {
         harness.run_peers(recovery_ms, [Working; 3]);
     }
 }
+
+/// Runs peers in `zones` for 1 s, and then for `duration_ms` without the first `silent_count`.
+/// This process pauses for `pause_ms` in between. Returns the state of the first peer.
+fn run_zones(zones: &[u32], silent_count: usize, pause_ms: u64, duration_ms: u64) -> LinkState {
+    let mut monitor = LinkMonitor::new(Duration::from_millis(500));
+    for (index, zone) in zones.iter().enumerate() {
+        monitor.add_peer_in_zone(index, *zone);
+    }
+    for time_ms in (20..=1000 + duration_ms).step_by(20) {
+        let has_fault = time_ms > 1000;
+        let now = Timestamp::from_millis(time_ms + pause_ms * u64::from(has_fault));
+        for index in silent_count * usize::from(has_fault)..zones.len() {
+            monitor.record_heartbeat(now, index, Heartbeat::default());
+        }
+        monitor.update_links(now);
+    }
+    monitor.get_state(0)
+}
+
+#[test]
+fn zone_with_most_of_the_peers_is_down_at_the_timeout_unless_another_zone_is_silent_too() {
+    let zones = [0, 0, 0, 0, 1, 2];
+    assert_eq!(run_zones(&zones, 4, 0, 500), Down);
+    assert_eq!(run_zones(&zones, 5, 0, 500), Suspect);
+}
+
+#[test]
+fn only_an_own_pause_of_half_the_timeout_lengthens_it() {
+    assert_eq!(run_zones(&[0, 1, 2], 1, 200, 500), Down);
+    assert_eq!(run_zones(&[0, 1, 2], 1, 300, 500), Suspect);
+}
+
+#[test]
+fn interval_of_an_idle_link_is_not_silence_in_either_direction() {
+    let mut monitor = LinkMonitor::new(Duration::from_millis(500));
+    monitor.add_peer(0);
+    let heartbeat = Heartbeat {
+        outbound_silence: Duration::from_millis(150),
+        idle_interval: Duration::from_millis(150),
+        is_late: false,
+    };
+    monitor.record_heartbeat(Timestamp::from_millis(1000), 0, heartbeat);
+    for silence_ms in (20..=400).step_by(20) {
+        monitor.update_links(Timestamp::from_millis(1000 + silence_ms));
+        let expected = if silence_ms < 400 { Healthy } else { Suspect };
+        assert_eq!(monitor.get_state(0), expected, "silence_ms {silence_ms}");
+    }
+}

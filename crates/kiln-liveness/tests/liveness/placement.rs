@@ -1,5 +1,5 @@
 use kiln_liveness::LinkState::{self, Down, Healthy, Slow, Suspect};
-use kiln_liveness::{Candidate, Load, Purpose, place_call};
+use kiln_liveness::{Affinity, Candidate, Load, Purpose, place_call};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -16,7 +16,7 @@ fn measure_shares(purpose: Purpose, nodes: [(LinkState, u32); 2]) -> [u32; 2] {
         index,
         state: nodes[index].0,
         accepts_moves: nodes[index].0 == Healthy,
-        is_local: index == 0,
+        affinity: [Affinity::LocalSubset, Affinity::None][index],
         load: build_load(nodes[index].1),
     });
     let (mut counts, mut rng) = ([0; 2], SmallRng::seed_from_u64(1));
@@ -29,24 +29,48 @@ fn measure_shares(purpose: Purpose, nodes: [(LinkState, u32); 2]) -> [u32; 2] {
 #[test]
 fn calls_are_placed_by_health_headroom_and_zone() {
     use Purpose::*;
-    let rebalance = Rebalance(build_load(800));
+    let rebalance = Rebalance(build_load(2000));
     for (purpose, nodes, expected) in [
-        (Failover, [(Healthy, 700), (Healthy, 900)], [75, 25]),
+        (Failover, [(Healthy, 400), (Healthy, 800)], [75, 25]),
+        (Failover, [(Healthy, 950), (Healthy, 2000)], [50, 50]),
         (Failover, [(Healthy, 2000), (Slow, 0)], [100, 0]),
         (Failover, [(Down, 0), (Suspect, 0)], [0, 100]),
         (Failover, [(Down, 0), (Down, 0)], [0, 0]),
         (NewCall, [(Healthy, 550), (Healthy, 500)], [100, 0]),
-        (NewCall, [(Healthy, 800), (Healthy, 200)], [20, 80]),
+        (NewCall, [(Healthy, 800), (Healthy, 200)], [0, 100]),
         (NewCall, [(Slow, 0), (Healthy, 900)], [0, 100]),
         (Evacuation, [(Slow, 0), (Healthy, 1000)], [0, 0]),
         (Evacuation, [(Slow, 0), (Healthy, 999)], [0, 100]),
-        (rebalance, [(Healthy, 0), (Healthy, 0)], [25, 25]),
-        (rebalance, [(Healthy, 620), (Slow, 0)], [0, 0]),
+        (rebalance, [(Healthy, 200), (Healthy, 800)], [20, 5]),
+        (rebalance, [(Healthy, 1000), (Slow, 0)], [0, 0]),
+        (Rebalance(build_load(1000)), [(Healthy, 0); 2], [0, 0]),
     ] {
         assert_eq!(
             measure_shares(purpose, nodes),
             expected,
             "{purpose:?} {nodes:?}"
         );
+    }
+}
+
+#[test]
+fn failover_spreads_although_few_nodes_are_healthy_or_one_reports_a_far_higher_limit() {
+    for (healthy_count, first_limit) in [(2, 1000), (10, 100_000)] {
+        let candidates = (0..10).map(|index| Candidate {
+            index,
+            state: if index < healthy_count { Healthy } else { Slow },
+            accepts_moves: false,
+            affinity: Affinity::None,
+            load: Load {
+                call_count: 500,
+                limit: if index == 0 { first_limit } else { 1000 },
+            },
+        });
+        let (mut call_counts, mut rng) = ([500; 10], SmallRng::seed_from_u64(1));
+        for _ in 0..4000 {
+            call_counts[place_call(Purpose::Failover, candidates.clone(), &mut rng).unwrap()] += 1;
+        }
+        let max_count = call_counts.into_iter().max().unwrap();
+        assert!(max_count < 900 * 5 / 4, "{call_counts:?}");
     }
 }

@@ -11,11 +11,14 @@ use crate::wire::{Body, CallIds};
 
 /// How long a granted fence counts as activity if its term does not start.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
-/// After a restart, writers get this many times `writer_timeout_ms` to reconnect.
-const RECONNECTION_TIMEOUT_FACTOR: u32 = 2;
+/// After a restart, writers get this long to reconnect, or `writer_timeout_ms` if that is longer.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Doubles with each report of a call, up to `MAX_REPORT_INTERVAL`.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(3);
+/// A writer gets this many reports of a call before the next one is asked, because a second
+/// takeover would fence one that is only slow.
+const REPORTS_PER_WRITER: u32 = 2;
 
 /// The latest request of a call's writer.
 pub(super) struct Activity {
@@ -69,7 +72,7 @@ impl Replica {
         let timeout = if activity.is_grant {
             GRANT_TIMEOUT
         } else if activity.connection.is_none() {
-            Duration::from_millis(self.settings.writer_timeout_ms) * RECONNECTION_TIMEOUT_FACTOR
+            Duration::from_millis(self.settings.writer_timeout_ms).max(RECONNECTION_TIMEOUT)
         } else {
             Duration::from_millis(self.settings.orphan_timeout_ms)
         };
@@ -101,10 +104,9 @@ impl Replica {
             if self.yielding.is_behind(now) {
                 continue;
             }
-            // Each report usually goes to another writer.
             if let Some(connection) = self
                 .writers
-                .choose_writer(call_id.to_u128() ^ u128::from(report_count))
+                .choose_writer(call_id.to_u128() ^ u128::from(report_count / REPORTS_PER_WRITER))
             {
                 reports.entry(connection).or_default().push(call_id);
                 self.statistics.orphan_reports += 1;

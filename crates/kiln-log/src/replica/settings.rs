@@ -30,7 +30,7 @@ impl Default for ReplicaSettings {
             part_interval_ms: 4000,
             max_resident_ms: 8000,
             checkpoint_interval_ms: 60_000,
-            writer_timeout_ms: 1000,
+            writer_timeout_ms: 550,
             orphan_timeout_ms: 5000,
             catch_up_bytes_per_s: 128 << 20,
             rated_call_count: 0,

@@ -10,6 +10,11 @@ use slab::Slab;
 const CLOSED_CONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The longest interval that the link monitor allows between its updates.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
+/// The same while a writer is `Suspect`, because its calls' callers wait for its timeout.
+const SUSPECT_MONITOR_INTERVAL: Duration = Duration::from_millis(10);
+/// A silent writer's calls are reported this long after its timeout. An adoption fails until the
+/// other replicas' timeouts have expired too.
+const REPORT_DELAY: Duration = Duration::from_millis(30);
 /// A writer with this many unanswered heartbeats does not hear the replica.
 const MAX_UNANSWERED_COUNT: u32 = 2;
 
@@ -28,6 +33,7 @@ pub(super) struct Writers {
     links: Slab<WriterLink>,
     monitor: LinkMonitor,
     update_deadline: Timestamp,
+    report_deadline: Option<Timestamp>,
 }
 
 impl Writers {
@@ -36,6 +42,7 @@ impl Writers {
             links: Slab::new(),
             monitor: LinkMonitor::new(silence_timeout),
             update_deadline: Timestamp::ZERO,
+            report_deadline: None,
         }
     }
 
@@ -89,12 +96,12 @@ impl Writers {
         self.update_deadline
     }
 
-    /// Applies the timeouts, and returns whether a writer has just been given up.
+    /// Applies the timeouts, and returns whether the calls of a lost writer are due to be reported.
     pub fn handle_timeout(&mut self, now: Timestamp) -> bool {
         if now < self.update_deadline {
             return false;
         }
-        let previous_counts = (self.links.len(), self.monitor.count_live_peers());
+        let (link_count, live_count) = (self.links.len(), self.monitor.count_live_peers());
         self.monitor.update_links(now);
         let get_expiry = |link: &WriterLink| {
             link.is_closed
@@ -103,8 +110,19 @@ impl Writers {
         self.links
             .retain(|_, link| get_expiry(link).is_none_or(|expiry| now < expiry));
         let expiries = self.links.iter().filter_map(|(_, link)| get_expiry(link));
-        self.update_deadline = expiries.fold(now + MONITOR_INTERVAL, Timestamp::min);
-        previous_counts != (self.links.len(), self.monitor.count_live_peers())
+        let has_suspect = (self.links.iter())
+            .any(|(index, _)| self.monitor.get_state(index) == LinkState::Suspect);
+        let interval = match has_suspect {
+            true => SUSPECT_MONITOR_INTERVAL,
+            false => MONITOR_INTERVAL,
+        };
+        let is_report_due = self.report_deadline.take_if(|time| *time <= now).is_some();
+        if self.monitor.count_live_peers() < live_count {
+            self.report_deadline.get_or_insert(now + REPORT_DELAY);
+        }
+        self.update_deadline =
+            (expiries.chain(self.report_deadline)).fold(now + interval, Timestamp::min);
+        is_report_due || self.links.len() < link_count
     }
 
     /// Whether the writer on `connection` may still serve its calls.
