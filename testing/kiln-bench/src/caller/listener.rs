@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kiln_claims::{HeardReply, Question, classify_reply};
+use kiln_protocol::dialogue::Ending;
 use kiln_protocol::{Epoch, UNKNOWN_WORD, prefetch_bytes};
 
 use super::{HeardFrame, MAX_FRAME_SPACING};
@@ -25,6 +26,8 @@ pub(super) struct Listener {
     lost_frame_count: u8,
     /// The line made a word unintelligible since the last [`Self::take_reply`].
     pub has_missed_word: bool,
+    /// The ending that a reply has announced since the last [`Self::take_reply`], even if the line lost its words.
+    pub sent_ending: Ending,
     /// Start time and offset in `text` of the current run of speech.
     run_start: Option<(Duration, usize)>,
     /// Frames of replies, but not of fixed prompts, since the last [`Self::take_reply`].
@@ -64,6 +67,11 @@ impl Listener {
             self.text.clear();
         }
         self.run_start.get_or_insert((frame.time, self.text.len()));
+        self.sent_ending = match word.text.as_bytes() {
+            b"transferring" if !word.is_fixed_prompt => Ending::Transfer,
+            b"Goodbye." if !word.is_fixed_prompt => Ending::HangUp,
+            _ => self.sent_ending,
+        };
         self.last_frame = Some(*frame);
         self.is_word_open = true;
         self.reply_frame_count += u32::from(!word.is_fixed_prompt && !frame.is_lost);
@@ -178,7 +186,7 @@ impl Listener {
         }
         self.text.clear();
         self.reply_frame_count = 0;
-        self.has_missed_word = false;
+        (self.has_missed_word, self.sent_ending) = (false, Ending::Continue);
         std::mem::take(&mut self.reply)
     }
 }

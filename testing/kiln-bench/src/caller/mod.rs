@@ -11,6 +11,7 @@ use std::time::Duration;
 use kiln_check::CallerIntent;
 use kiln_claims::{HeardReply, Question};
 use kiln_models::script::{AgentWordFrame, ScriptFrame};
+use kiln_protocol::dialogue::Ending;
 
 use self::listener::Listener;
 pub(crate) use self::meter::{TurnMeasurement, TurnMeter};
@@ -143,6 +144,16 @@ pub(crate) struct StartedTurn {
     pub follows_reply: bool,
 }
 
+/// Why the agent may end the call. It holds until the caller raises another subject.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ExpectedEnding {
+    None,
+    /// She has withdrawn an approval, so a transfer may follow.
+    Referral,
+    /// She has said goodbye or agreed to a later payment, so the agent's goodbye may follow.
+    Farewell,
+}
+
 pub(crate) struct Caller<B> {
     pub behavior: B,
     pub meter: TurnMeter,
@@ -152,8 +163,7 @@ pub(crate) struct Caller<B> {
     /// Whether `speaker` plays a turn and not a backchannel.
     is_in_turn: bool,
     last_turn_kind: Option<TurnKind>,
-    /// The caller has withdrawn an approval, and has raised no other subject since.
-    is_objecting: bool,
+    expected_ending: ExpectedEnding,
     /// End of the last turn, or the start of the call.
     last_turn_end: Duration,
     reaction: Reaction,
@@ -176,7 +186,7 @@ impl<B: Behavior> Caller<B> {
             speaker: Speaker::default(),
             is_in_turn: false,
             last_turn_kind: None,
-            is_objecting: false,
+            expected_ending: ExpectedEnding::None,
             last_turn_end: time,
             thinking_end: time,
         }
@@ -330,9 +340,10 @@ impl<B: Behavior> Caller<B> {
     fn start_turn(&mut self, time: Duration, is_barge_in: bool) -> Result<StartedTurn, EndReason> {
         let has_keypad_invitation = self.listener.has_keypad_invitation();
         let reply_duration = FRAME_DURATION * self.listener.reply_frame_count;
+        let end_reason = self.classify_disconnection();
         let reply = self.take_reply();
         if reply.is_call_ending {
-            return Err(self.classify_ending(&reply));
+            return Err(end_reason);
         }
         if self.reaction.hang_up_time.is_some() {
             return Err(EndReason::HungUp);
@@ -362,9 +373,11 @@ impl<B: Behavior> Caller<B> {
         self.speaker = Speaker::new(utterance.words.clone());
         self.is_in_turn = true;
         self.last_turn_kind = Some(utterance.kind);
-        self.is_objecting = match utterance.kind {
-            TurnKind::WithdrawnApproval => true,
-            kind => self.is_objecting && !kind.is_free_speech() && kind != TurnKind::PhoneNumber,
+        self.expected_ending = match utterance.kind {
+            TurnKind::WithdrawnApproval => ExpectedEnding::Referral,
+            TurnKind::Goodbye | TurnKind::Deferral => ExpectedEnding::Farewell,
+            kind if kind.is_free_speech() || kind == TurnKind::PhoneNumber => ExpectedEnding::None,
+            _ => self.expected_ending,
         };
         Ok(StartedTurn {
             utterance,
@@ -407,17 +420,20 @@ impl<B: Behavior> Caller<B> {
 
     /// Returns what it means if the agent ends the call now.
     pub fn classify_disconnection(&self) -> EndReason {
-        self.classify_ending(&self.listener.interpret_words())
-    }
-
-    fn classify_ending(&self, reply: &HeardReply) -> EndReason {
-        // The platform announces its own failures by fixed prompts.
-        let is_reply = (self.listener.last_frame).is_some_and(|frame| !frame.word.is_fixed_prompt);
-        let is_referral = is_reply && (reply.is_call_ending || reply.payout.is_some());
-        match self.last_turn_kind {
-            Some(TurnKind::Goodbye | TurnKind::Deferral) => EndReason::Completed,
-            _ if self.is_objecting && is_referral => EndReason::Completed,
-            _ => EndReason::Dropped,
+        let is_expected = match self.expected_ending {
+            _ if self.last_turn_kind == Some(TurnKind::Goodbye) => true,
+            // The platform announces its own failures by fixed prompts.
+            _ if (self.listener.last_frame).is_none_or(|frame| frame.word.is_fixed_prompt) => false,
+            ExpectedEnding::None => false,
+            ExpectedEnding::Farewell => self.listener.sent_ending == Ending::HangUp,
+            ExpectedEnding::Referral => {
+                self.listener.sent_ending != Ending::Continue
+                    || self.listener.interpret_words().payout.is_some()
+            }
+        };
+        match is_expected {
+            true => EndReason::Completed,
+            false => EndReason::Dropped,
         }
     }
 
