@@ -122,6 +122,16 @@ paths:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Offer" } } }
       responses: *stored_responses
+  /v1/reports:
+    post:
+      operationId: file_report
+      summary: Give a handler a loss that the caller reported while your system did not answer. Accept any policy number, and open no claim.
+      description: It can arrive hours after the call. The call's notes have the same Kiln-Call-Id. The loss may have a claim by then.
+      parameters: *parameters
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Report" } } }
+      responses: *stored_responses
 components:
   securitySchemes:
     bearer: { type: http, scheme: bearer }
@@ -200,6 +210,11 @@ components:
           type: array
           items: { type: string }
           description: The ids of claims from which the caller has said that this loss differs.
+    Report:
+      allOf: [{ $ref: "#/components/schemas/PolicyQuery" }]
+      required: [description]
+      properties:
+        description: { type: string, maxLength: 2000 }
     Note:
       allOf: [{ $ref: "#/components/schemas/PolicyQuery" }]
       required: [kind, text]

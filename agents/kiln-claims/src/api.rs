@@ -24,18 +24,26 @@ pub enum Operation {
     AddNote,
     /// [`Offer`] to any object. Tells the caller that the offer's payout awaits an operator.
     NotifyCaller,
+    /// [`Report`] to any object.
+    FileReport,
 }
 
 impl Operation {
     /// Every operation.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::LookUpPolicy,
         Self::OpenClaim,
         Self::LookUpClaim,
         Self::PayOffer,
         Self::AddNote,
         Self::NotifyCaller,
+        Self::FileReport,
     ];
+
+    /// Returns whether the operation changes nothing, so that it can fail without an unknown outcome.
+    pub const fn is_lookup(self) -> bool {
+        matches!(self, Self::LookUpPolicy | Self::LookUpClaim)
+    }
 
     /// The name of the tool that performs the operation.
     pub const fn tool_name(self) -> &'static str {
@@ -46,6 +54,7 @@ impl Operation {
             Self::PayOffer => "pay_offer",
             Self::AddNote => "add_note",
             Self::NotifyCaller => "notify_caller",
+            Self::FileReport => "file_report",
         }
     }
 
@@ -65,6 +74,7 @@ impl Operation {
             Self::PayOffer => "/v1/payouts",
             Self::AddNote => "/v1/notes",
             Self::NotifyCaller => "/v1/notifications",
+            Self::FileReport => "/v1/reports",
         }
     }
 }
@@ -133,10 +143,21 @@ pub struct NewClaim {
     pub distinct_from: Vec<String>,
 }
 
+/// A loss that the caller reported while the claims system did not answer. A handler checks it, and it opens no claim.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Ten digits. The policy may not exist, or may be someone else's.
+    pub policy_number: String,
+    /// The caller's phone number.
+    pub caller_number: String,
+    /// The loss in the caller's words. It may already have a claim.
+    pub description: String,
+}
+
 /// Something that the caller said, for the claim's handler.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
-    /// The verified policy.
+    /// The policy. The text says so if the caller has not confirmed it.
     pub policy_number: String,
     /// The caller's phone number.
     pub caller_number: String,

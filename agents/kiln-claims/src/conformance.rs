@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::ClaimsClient;
 use crate::api::{
     Claim, ClaimQuery, NewClaim, Note, NoteKind, Offer, Operation, Payment, Policy, PolicyQuery,
-    PolicyStatus, Request, Response,
+    PolicyStatus, Report, Request, Response,
 };
 use crate::tools::RESPONSE_TIMEOUT;
 use crate::validation::{parse_body, parse_response, validate_body};
@@ -73,6 +73,10 @@ pub async fn run_checks(client: &ClaimsClient, fixture: &Fixture) -> Vec<CheckRe
         (
             "another number, a withheld number and a wrong security code get no claim",
             checker.check_hidden_claims().await,
+        ),
+        (
+            "a report is stored on any policy, can be repeated, and opens no claim",
+            checker.check_report().await,
         ),
         (
             "concurrent and repeated payouts with one key pay once",
@@ -211,6 +215,34 @@ impl Checker<'_> {
         self.fetch_result::<Value>(&build_request(Operation::NotifyCaller, &offer))
             .await
             .map(drop)
+    }
+
+    async fn check_report(&self) -> Result<(), String> {
+        let caller_number = &self.holder.caller_number;
+        let expected = self.fetch_policy(caller_number, None).await?.claims;
+        for policy_number in [&*self.holder.policy_number, "0000000000"] {
+            let report = Report {
+                policy_number: policy_number.into(),
+                caller_number: caller_number.clone(),
+                description: "conformance test: a fence blew down".into(),
+            };
+            let request = build_request(Operation::FileReport, &report);
+            let first: Value = self
+                .fetch_response(&request)
+                .await
+                .map(|response| parse_body(&response.body))?;
+            self.fetch_result::<Value>(&request).await?;
+            let repeated = parse_body(&self.fetch_response(&request).await?.body);
+            require(
+                first == repeated,
+                format!("a repeated report got {repeated} after {first}"),
+            )?;
+        }
+        let found = self.fetch_policy(caller_number, None).await?.claims;
+        require(
+            found == expected,
+            format!("expected the claims {expected:?}, found {found:?}"),
+        )
     }
 
     async fn check_concurrent_payouts(&mut self) -> Result<(), String> {

@@ -33,7 +33,7 @@ impl From<Operation> for Priority {
         match operation {
             Operation::PayOffer => Self::Payout,
             Operation::LookUpPolicy | Operation::OpenClaim | Operation::LookUpClaim => Self::Lookup,
-            Operation::NotifyCaller => Self::Notification,
+            Operation::NotifyCaller | Operation::FileReport => Self::Notification,
             Operation::AddNote => Self::Note,
         }
     }

@@ -28,8 +28,8 @@ impl Default for StandIn {
 }
 
 impl StandIn {
-    /// Creates an empty system behind the agent's tools. Its facts are `claim`, `contact`, `description`, `note`
-    /// and `payout`.
+    /// Creates an empty system behind the agent's tools. Its facts are `claim`, `contact`, `description`, `note`,
+    /// `payout` and `report`.
     pub fn build_test_system() -> TestSystem {
         let stand_in = Arc::new(Mutex::new(Self::default()));
         let shared_stand_in = Arc::clone(&stand_in);
@@ -52,11 +52,18 @@ impl StandIn {
         response.expect("the default behavior loses no response")
     }
 
-    /// Returns the ids and descriptions of the claims, the contact numbers, and the bodies of the notes and the payments.
+    /// Returns the ids and descriptions of the claims, the contact numbers, and the bodies of the notes, payments and reports.
     pub fn list_facts(&self) -> Facts {
         let mut facts = Facts::from(
-            ["claim", "contact", "description", "note", "payout"]
-                .map(|kind| (kind.into(), Vec::new())),
+            [
+                "claim",
+                "contact",
+                "description",
+                "note",
+                "payout",
+                "report",
+            ]
+            .map(|kind| (kind.into(), Vec::new())),
         );
         let mut add_fact =
             |kind: &str, text: &str| facts.entry(kind.into()).or_default().push(text.into());
@@ -81,6 +88,7 @@ impl StandIn {
                     }
                 }
                 (Operation::PayOffer, _) => add_fact("payout", body),
+                (Operation::FileReport, _) => add_fact("report", &request.body),
                 _ => {}
             }
         }

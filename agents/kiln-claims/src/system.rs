@@ -12,7 +12,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::api::{
     Claim, ClaimQuery, Cover, LedgerEntry, LedgerEvent, NewClaim, Note, Offer, Operation, Payment,
-    PaymentReference, Policy, PolicyQuery, PolicyStatus, Request, Response, is_number_presented,
+    PaymentReference, Policy, PolicyQuery, PolicyStatus, Report, Request, Response,
+    is_number_presented,
 };
 
 const FIRST_PAYMENT_REFERENCE: u64 = 100_001;
@@ -356,7 +357,10 @@ impl ClaimsSystem {
                     reference,
                 })?
             }
-            // The ledger is the only store of notes and notifications.
+            // The ledger is the only store of reports, notes and notifications.
+            Operation::FileReport => {
+                serde_json::from_str::<Report>(&request.body).map(|_| "{}".into())?
+            }
             Operation::AddNote => {
                 serde_json::from_str::<Note>(&request.body).map(|_| "{}".into())?
             }

@@ -11,13 +11,17 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::api::{Operation, Request, Response};
 use crate::client::{ClaimsClient, ClientError};
-use crate::limiter::{Limiter, Priority};
+use crate::limiter::{Limiter, Permit, Priority};
+use crate::validation::build_lookup_failure;
 pub use crate::validation::parse_response;
 
 /// The time that a request stays open. A system may roll back when its client disconnects.
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The limit of one attempt, including its waits. The controller's limit is 35 s.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(34);
+/// A caller waits for a lookup, so it sends no request after the first timeout, and fails at the second.
+const LOOKUP_START_TIMEOUT: Duration = Duration::from_secs(4);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 /// After each delay, a copy of any request but a payout recovers a lost response. Otherwise that
 /// request would hold its permit for [`RESPONSE_TIMEOUT`].
 const HEDGE_DELAYS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(6)];
@@ -63,7 +67,16 @@ pub fn build_toolbox(settings: ToolSettings) -> Result<Toolbox, ClientError> {
     Ok(build_toolbox_with(move |request| {
         let sender = Arc::clone(&sender);
         async move {
-            let outcome = timeout(ATTEMPT_TIMEOUT, sender.run_attempt(&request)).await;
+            if request.operation.is_lookup() {
+                let outcome = timeout(LOOKUP_TIMEOUT, sender.run_lookup(&request)).await;
+                return (outcome.ok().flatten())
+                    .unwrap_or_else(|| build_lookup_failure("the claims system did not answer"));
+            }
+            let outcome = timeout(ATTEMPT_TIMEOUT, async {
+                let permit = sender.acquire_permit(&request).await;
+                sender.send_with_permit(&request, permit).await
+            })
+            .await;
             let outcome = outcome.unwrap_or(ToolOutcome::Retry);
             match sender.get_key_resume_time(&request) {
                 // The next attempt may go to another worker.
@@ -110,11 +123,27 @@ struct RequestSender {
 }
 
 impl RequestSender {
-    /// Waits out a `Retry-After` delay before `request`.
-    async fn run_attempt(self: &Arc<Self>, request: &Request) -> ToolOutcome {
+    /// Repeats `request` until it has an outcome. Returns `None` after [`LOOKUP_START_TIMEOUT`].
+    async fn run_lookup(self: &Arc<Self>, request: &Request) -> Option<ToolOutcome> {
+        let deadline = Instant::now() + LOOKUP_START_TIMEOUT;
+        let mut retry_delay = MIN_POLL_INTERVAL;
+        loop {
+            let permit = timeout_at(deadline, self.acquire_permit(request)).await;
+            match self.send_with_permit(request, permit.ok()?).await {
+                ToolOutcome::Retry if Instant::now() + retry_delay >= deadline => return None,
+                ToolOutcome::Retry => sleep(retry_delay).await,
+                outcome => return Some(outcome),
+            }
+            retry_delay *= 2;
+        }
+    }
+
+    /// Waits out any `Retry-After` delay first.
+    async fn acquire_permit(&self, request: &Request) -> Permit {
         let resume_time = lock_mutex(&self.resume_times)[request.operation as usize];
         wait_until(self.get_key_resume_time(request).max(Some(resume_time))).await;
-        self.send_with_permit(request).await
+        let permit = self.limiter.acquire_permit(request.operation.into()).await;
+        permit.expect("the limiter keeps each open waiter until it has a permit")
     }
 
     fn get_key_resume_time(&self, request: &Request) -> Option<Instant> {
@@ -123,9 +152,8 @@ impl RequestSender {
             .copied()
     }
 
-    /// Holds a permit for as long as the claims system may be executing `request`.
-    async fn send_with_permit(self: &Arc<Self>, request: &Request) -> ToolOutcome {
-        let permit = self.limiter.acquire_permit(request.operation.into()).await;
+    /// Holds `permit` for as long as the claims system may be executing `request`.
+    async fn send_with_permit(self: &Arc<Self>, request: &Request, permit: Permit) -> ToolOutcome {
         // In a backlog, a permit arrives just before the attempt's timeout, which must not free it.
         let (sender, request) = (Arc::clone(self), request.clone());
         let task = tokio::spawn(async move {

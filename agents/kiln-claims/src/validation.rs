@@ -49,12 +49,14 @@ pub fn parse_response(request: &Request, response: &Response) -> ToolOutcome {
         defect,
         "invalid claims response"
     );
-    match request.operation {
-        Operation::LookUpPolicy | Operation::LookUpClaim => {
-            ToolOutcome::Rejected(json!({ "error": defect }).to_string())
-        }
-        _ => ToolOutcome::NeedsOperator,
+    match request.operation.is_lookup() {
+        true => build_lookup_failure(defect),
+        false => ToolOutcome::NeedsOperator,
     }
+}
+
+pub(crate) fn build_lookup_failure(error: &str) -> ToolOutcome {
+    ToolOutcome::Rejected(json!({ "error": error }).to_string())
 }
 
 /// Returns null if `text` is not JSON.
@@ -89,7 +91,7 @@ fn is_rejection_definite(request: &Request, body: &Value) -> bool {
             parse_request::<Offer>(request).is_ok_and(|offer| body["offer_id"] == offer.offer_id)
         }
         // The caller has been promised these, so an operator must deliver them.
-        Operation::AddNote | Operation::NotifyCaller => false,
+        Operation::AddNote | Operation::NotifyCaller | Operation::FileReport => false,
         Operation::LookUpPolicy | Operation::OpenClaim | Operation::LookUpClaim => true,
     }
 }
@@ -153,7 +155,7 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
             )?;
             serde_json::to_string(&payment)
         }
-        Operation::AddNote | Operation::NotifyCaller => Ok("{}".into()),
+        Operation::AddNote | Operation::NotifyCaller | Operation::FileReport => Ok("{}".into()),
     };
     Ok(result.expect("the API's types have string keys"))
 }

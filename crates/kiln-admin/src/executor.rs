@@ -1,8 +1,11 @@
 //! Sends the actions that callers confirmed for later, because their calls could not store the release.
+//! [`retries`] first repeats the deferrable actions, which need no consent.
 //!
 //! It judges no words: any later call that may concern an action leaves it to an operator. An attempt checks
 //! for such calls, stores a release, checks again without a cache, and then sends or retracts. So a call either
 //! is seen, or finds the release. `testing/kiln-consent-model` checks these rules, with concurrent attempts.
+
+mod retries;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use kiln_protocol::sequence::{Entry, EntryKind};
 use kiln_protocol::worker::{ToolRequest, ToolResponse, ToolStatus};
 use serde::{Deserialize, Serialize};
 
+use self::retries::Retries;
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records};
 use crate::later_calls::{CallSnapshot, find_subject_key};
 use crate::resolution::build_request;
@@ -77,6 +81,7 @@ pub struct Executor {
     attempts: BTreeMap<CallId, Attempt>,
     /// Grows while the tool gives definite answers.
     batch_size: usize,
+    retries: Retries,
 }
 
 impl Executor {
@@ -87,6 +92,7 @@ impl Executor {
             name,
             attempts: BTreeMap::new(),
             batch_size: 1,
+            retries: Retries::default(),
         }
     }
 
@@ -113,10 +119,11 @@ impl Executor {
         let archive = self.admin.reader.archive().clone();
         let call_ids = archive.list_deferred_calls()?;
         (self.attempts).retain(|call_id, _| call_ids.binary_search(call_id).is_ok());
+        self.admin.reapply_decisions()?;
+        let call_ids = self.retry_actions(call_ids, tools)?;
         let Some(&first_id) = call_ids.first() else {
             return Ok(());
         };
-        self.admin.reapply_decisions()?;
         let mut snapshot = Arc::new(self.admin.take_uncached_snapshot(first_id)?);
         let mut remaining_ids = &call_ids[..];
         while !remaining_ids.is_empty() && Self::acquire_lease(&archive, &self.name)? {
@@ -193,7 +200,7 @@ impl Executor {
         let Some(mut action) = actions
             .into_iter()
             .flatten()
-            .find(|action| action.is_deferred)
+            .find(|action| action.is_deferred && action.needs_consent())
         else {
             tracing::warn!(%call_id, ?damaged_objects, "the call has no readable deferred action");
             return Ok(archive.remove_deferred_call(call_id).map(|()| None)?);

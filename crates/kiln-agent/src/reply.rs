@@ -148,6 +148,13 @@ impl Action {
         self
     }
 
+    /// Lets the action outlast an outage of its tool: after `DELAYED` it is a background action,
+    /// and after the call the executor repeats it until it has an outcome.
+    pub fn allow_deferral(mut self) -> Self {
+        self.0.is_deferrable = Some(true);
+        self
+    }
+
     /// Delays the action until 3 s of the caller's audio have passed without words or loss. The
     /// agent itself must have judged the approval, so prefer [`Reply::request_consent`].
     pub fn with_hold(mut self) -> Self {

@@ -74,6 +74,7 @@ pub(crate) struct Actions {
     /// After this, the external system may have forgotten the call's idempotency keys.
     keys_expire_at: Timestamp,
     pending: Vec<PendingAction>,
+    is_line_closed: bool,
 }
 
 impl Actions {
@@ -82,6 +83,7 @@ impl Actions {
             call_id,
             keys_expire_at,
             pending: Vec::new(),
+            is_line_closed: false,
         }
     }
 
@@ -95,14 +97,29 @@ impl Actions {
             .any(|pending| !pending.is_reported_delayed && !pending.action.is_background())
     }
 
-    /// Returns whether a foreground action without a hold is unfinished, even if reported as delayed.
+    /// Returns whether a foreground action without a hold is unfinished. Only a deferrable one stops counting when it is delayed.
     pub fn has_foreground_request(&self) -> bool {
+        self.pending.iter().any(|pending| {
+            pending.origin == Origin::Plan
+                && !pending.action.is_background()
+                && !(pending.is_reported_delayed && pending.can_defer())
+        })
+    }
+
+    /// Returns the deferrable action that the record `kind` parks.
+    pub fn find_deferred_action(&self, kind: &Kind) -> Option<(ActionId, &Action)> {
+        let Kind::ActionFinished(result) = kind else {
+            return None;
+        };
         (self.pending.iter())
-            .any(|pending| pending.origin == Origin::Plan && !pending.action.is_background())
+            .find(|pending| pending.id == result.id && pending.can_defer())
+            .filter(|_| result.status() == ActionStatus::Parked)
+            .map(|pending| (pending.id, &pending.action))
     }
 
     /// Applies a log record. `released` is what [`crate::consent::Consents::apply_record`] returned.
     pub fn apply_record(&mut self, kind: &Kind, released: Option<Action>) {
+        self.is_line_closed |= matches!(kind, Kind::LineClosed(_));
         let mut add_action = |id, action, origin| {
             self.pending.push(PendingAction {
                 id,
@@ -201,10 +218,15 @@ impl Actions {
         context: &mut Context,
     ) -> Option<Kind> {
         for pending in &mut self.pending {
+            let is_deferrable = self.is_line_closed && pending.can_defer();
             let Some(execution) = &mut pending.execution else {
                 continue;
             };
-            let retry_limit = execution.compute_retry_deadline(context);
+            let mut retry_limit = execution.compute_retry_deadline(context);
+            if is_deferrable {
+                let deferral_delay = to_duration(context.settings.action_deferral_ms);
+                retry_limit = retry_limit.min(execution.start_time.earliest + deferral_delay);
+            }
             while wakeup.has_passed(execution.deadline, context.now) {
                 if let Some(id) = execution.request {
                     context.outputs.push(Output::Abort(id));
@@ -282,6 +304,10 @@ impl Actions {
 }
 
 impl PendingAction {
+    fn can_defer(&self) -> bool {
+        self.origin == Origin::Plan && self.action.can_defer()
+    }
+
     fn build_result(&self, status: ActionStatus, body: String) -> Kind {
         let build_record = if self.origin == Origin::Notification {
             Kind::NotificationFinished

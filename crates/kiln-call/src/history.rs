@@ -63,6 +63,8 @@ pub(crate) struct History {
     pub reprompt_delay_ms: Option<u32>,
     /// The unfinished actions, and those with unreported results, that the caller does not wait for.
     background_ids: Vec<ActionId>,
+    /// The deferrable foreground actions whose first result no step has received.
+    deferrable_ids: Vec<ActionId>,
     pub prompts: PlayedPrompts,
     /// The index after the last utterance with words.
     pub speech_end_frame: u32,
@@ -347,12 +349,17 @@ impl History {
                 .all(|result| result.id != *id || result.status() == ActionStatus::Delayed)
         });
         self.background_ids.extend(find_unspoken_request(commit));
-        let actions = commit.iter_actions().take(plan.actions.len());
-        self.background_ids.extend(
-            actions
-                .filter(|(_, action)| action.is_background())
-                .map(|(id, _)| id),
-        );
+        for result in &commit.input.results {
+            let ids = self.deferrable_ids.extract_if(.., |id| *id == result.id);
+            (self.background_ids).extend(ids.filter(|_| result.status() == ActionStatus::Delayed));
+        }
+        for (id, action) in commit.iter_actions().take(plan.actions.len()) {
+            if action.is_background() {
+                self.background_ids.push(id);
+            } else if action.can_defer() {
+                self.deferrable_ids.push(id);
+            }
+        }
         self.results
             .retain(|result| !commit.input.results.contains(result));
     }

@@ -46,6 +46,8 @@ pub struct Settings {
     pub action_timeout_ms: u32,
     /// An action whose outcome is unknown after this long is parked.
     pub action_retry_limit_ms: u32,
+    /// Once the line has closed, a deferrable action of this age is left to the executor.
+    pub action_deferral_ms: u32,
     /// No action is sent later than this after its call began. Keep it below the lifetime of an
     /// idempotency key in the external system.
     pub idempotency_window_ms: u32,
@@ -75,6 +77,7 @@ impl Default for Settings {
             action_delay_notice_ms: 15_000,
             action_timeout_ms: 35_000,
             action_retry_limit_ms: 3_600_000,
+            action_deferral_ms: 300_000,
             idempotency_window_ms: 20 * 3_600_000,
             resume_timeout_ms: 15_000,
         }
@@ -165,6 +168,7 @@ impl Settings {
             action_delay_notice_ms: 1_000, 600_000;
             action_timeout_ms: 1_000, 600_000;
             action_retry_limit_ms: 1_000, u32::MAX;
+            action_deferral_ms: 1_000, u32::MAX;
             idempotency_window_ms: 60_000, u32::MAX;
             resume_timeout_ms: 1_000, 600_000;
         }

@@ -36,7 +36,7 @@ pub enum Resource {
     WorkerCpu,
     /// The replicas' CPU and disks, and the links to them.
     Log,
-    /// A stage's slots. For `tool`, the claims system's concurrency limit.
+    /// A stage's slots.
     Pool(Stage),
 }
 

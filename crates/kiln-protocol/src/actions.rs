@@ -18,6 +18,11 @@ impl Action {
         key.cloned().unwrap_or_else(|| id.format_with_call(call_id))
     }
 
+    /// Returns whether the executor may repeat the action without any check.
+    pub fn can_defer(&self) -> bool {
+        self.is_deferrable() && !self.needs_hold && !self.needs_sequence()
+    }
+
     /// Returns whether the action needs a release in the sequence of `business_key` even without a
     /// request for consent, because the external system deduplicates by another key.
     pub fn needs_sequence(&self) -> bool {

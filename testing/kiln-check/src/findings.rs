@@ -167,6 +167,10 @@ pub struct CheckedCounts {
     pub cancellations: u64,
     /// Payments in the ledger.
     pub payouts: u64,
+    /// Reports that calls committed while the claims system did not answer.
+    pub reports: u64,
+    /// Those of `reports` that the ledger has.
+    pub filed_reports: u64,
 }
 
 /// Why something that looks like a violation is none. `docs/history-checker.md` has the bounds.

@@ -31,6 +31,12 @@ pub(crate) struct CallFacts {
     pub(crate) unpaid_approval: Option<String>,
 }
 
+impl CallFacts {
+    fn iter_reports(&self) -> impl Iterator<Item = &ActionFacts> {
+        (self.actions.iter()).filter(|action| action.operation == Operation::FileReport)
+    }
+}
+
 /// Something that the caller heard about the claim.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Statement {
@@ -45,13 +51,15 @@ pub(crate) enum Statement {
     NotPaid,
     /// Something about a claim, before this call had opened one.
     EarlierClaim,
+    /// The agent is filing her report.
+    ReportFiled,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ActionFacts {
     pub(crate) key: String,
     pub(crate) request_hash: u64,
-    pub(crate) is_payout: bool,
+    pub(crate) operation: Operation,
     /// It has no hold, or a record released it.
     pub(crate) is_released: bool,
     pub(crate) state: ActionState,
@@ -71,6 +79,8 @@ pub(crate) enum ActionState {
     Parked,
     /// The log has the claims system's answer.
     Done,
+    /// A lookup has no answer, and the agent was told so.
+    Failed,
     /// The call was closed without an outcome.
     Abandoned,
 }
@@ -187,6 +197,10 @@ impl Findings {
         for (call_id, call) in calls_by_id {
             index.check_actions(call_id, call, &mut violations);
             index.check_statements(call_id, call, &mut violations);
+            for action in call.iter_reports() {
+                checked.reports += 1;
+                checked.filed_reports += u64::from(index.applied_keys.contains(&*action.key));
+            }
         }
         let report = Report {
             violations,
@@ -315,6 +329,7 @@ impl<'a> LedgerIndex<'a> {
                 }),
                 Statement::EarlierClaim => (self.claiming_calls.get(caller_number))
                     .is_some_and(|call_ids| call_ids.iter().any(|other| *other != Some(call_id))),
+                Statement::ReportFiled => call.iter_reports().next().is_some(),
                 Statement::NotPaid => payments
                     .iter()
                     .all(|(paying_call_id, _)| *paying_call_id != Some(call_id)),
@@ -340,7 +355,7 @@ impl<'a> LedgerIndex<'a> {
             let is_finished = is_paid || calls.iter().any(|call| call.has_finished_approval);
             let mut actions = calls.iter().flat_map(|call| &call.actions);
             let last_state = actions
-                .rfind(|action| action.is_payout)
+                .rfind(|action| action.operation == Operation::PayOffer)
                 .map(|action| action.state);
             if let Some(call) = calls.iter().rfind(|call| call.last_decision.is_some()) {
                 match (call.last_decision == Some(true), is_paid) {

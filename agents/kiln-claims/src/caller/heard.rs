@@ -104,6 +104,8 @@ pub struct HeardReply {
     pub payment_reference: Option<u64>,
     /// The agent named a claim that was open before the reply.
     pub has_disclosure: bool,
+    /// The agent is filing a report instead of a claim.
+    pub is_report_filed: bool,
     /// The agent acknowledged a request and has not stated the result yet.
     pub is_awaiting_result: bool,
     /// The agent said goodbye or announced a transfer.
@@ -192,6 +194,7 @@ pub fn classify_reply(text: &str) -> HeardReply {
             && question.is_none()
             && !is_call_ending,
         is_call_ending,
+        is_report_filed: text.contains(" filing your report "),
         ..HeardReply::default()
     };
     if let Some((end, _, Question::UnknownConfirmation)) = question {

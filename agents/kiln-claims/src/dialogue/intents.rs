@@ -121,7 +121,7 @@ impl Step<'_> {
                 if state.has_policy_claim() {
                     self.send_note(NoteKind::Request, text);
                 }
-                (self.state.cover, self.state.is_policy_confirmed) = (None, false);
+                self.state.forget_policy();
                 if !has_loss {
                     self.state.add_request(Request::Loss(String::new()));
                 }

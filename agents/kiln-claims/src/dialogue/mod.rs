@@ -164,5 +164,9 @@ impl Step<'_> {
 }
 
 fn build_action(operation: Operation, arguments: &impl Serialize) -> Action {
-    Action::new(operation.tool_name(), serde_json::json!(arguments))
+    let action = Action::new(operation.tool_name(), serde_json::json!(arguments));
+    match operation {
+        Operation::PayOffer => action,
+        _ => action.allow_deferral(),
+    }
 }

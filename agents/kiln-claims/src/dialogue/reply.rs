@@ -44,7 +44,7 @@ impl Step<'_> {
     fn render_notice(&self, notice: Notice) -> String {
         let (state, language) = (&*self.state, self.language);
         let (index, statement) = match notice {
-            Notice::Text(text @ Text::PolicyUnknown) => {
+            Notice::Text(text @ (Text::PolicyUnknown | Text::PolicyUnchecked)) => {
                 return language.render_digits(text, &state.policy_number);
             }
             Notice::Text(text) => return language.get_text(text).into(),
@@ -126,7 +126,9 @@ impl Step<'_> {
         } else if is_referral && !is_transferring {
             // The caller's next turn gets the statements, as ones that went unheard.
             self.state.notices.append(&mut self.output.notices);
-            Reply::new(self.language.get_text(Text::Referral)).with_reprompt_delay(PAUSE_DURATION)
+            let sentences = [Text::Referral, Text::ReferralPause];
+            Reply::new(sentences.map(|text| self.language.get_text(text)).join(" "))
+                .with_reprompt_delay(PAUSE_DURATION)
         } else {
             if is_referral {
                 self.output.notices.insert(0, Notice::Text(Text::Referral));

@@ -3,9 +3,10 @@
 use kiln_agent::Ending;
 
 use super::limits::MAX_CODE_ATTEMPT_COUNT;
+use super::notes::append_text;
 use super::state::{Confirmation, KnownClaim, Notice, Phase, Request};
 use super::{Step, build_action};
-use crate::api::{ClaimQuery, Operation};
+use crate::api::{ClaimQuery, Operation, Report};
 use crate::language::Text;
 
 impl Step<'_> {
@@ -61,11 +62,19 @@ impl Step<'_> {
         let state = &mut *self.state;
         match request {
             Request::Policy(number) => {
-                (state.policy_number, state.cover, state.is_policy_confirmed) =
-                    (number, None, false);
+                state.policy_number = number;
+                state.forget_policy();
                 self.look_up_policy(None);
             }
             Request::Note(kind, text) => self.send_note(kind, &text),
+            Request::Claim(description) if state.is_policy_unchecked => {
+                self.file_report(description)
+            }
+            // The claims system may be back.
+            _ if state.is_policy_unchecked && request.needs_lookup() => {
+                self.look_up_policy(None);
+                return Some(Phase::Result(Operation::LookUpPolicy));
+            }
             Request::Verification if !state.claims.is_empty() => {}
             Request::Verification if state.counts.code_attempt < MAX_CODE_ATTEMPT_COUNT => {
                 return Some(Phase::SecurityCode);
@@ -94,6 +103,19 @@ impl Step<'_> {
             Request::Repetition | Request::Transfer | Request::HangUp => return Some(Phase::Idle),
         }
         None
+    }
+
+    /// A report has no consequence before a handler has read it, so it needs no confirmation.
+    fn file_report(&mut self, description: String) {
+        append_text(&mut self.state.submitted_description, &description);
+        let report = Report {
+            policy_number: self.state.policy_number.clone(),
+            caller_number: self.input.caller_number.clone(),
+            description,
+        };
+        let action = build_action(Operation::FileReport, &report);
+        self.output.actions.push(action.in_background());
+        self.add_notice(Notice::Text(Text::ReportFiled));
     }
 
     fn build_claim_query(&self, index: usize) -> ClaimQuery {
@@ -177,7 +199,7 @@ impl Step<'_> {
         None
     }
 
-    /// Forgets every request, and says what was not done. Notes are sent if they can be.
+    /// Forgets every request, and says what was not done. Notes and reports are sent if they can be.
     pub(super) fn drop_requests(&mut self) {
         for request in std::mem::take(&mut self.state.requests) {
             self.report_dropped_request(&request);
@@ -188,6 +210,9 @@ impl Step<'_> {
         let state = &*self.state;
         let notice = match request {
             Request::Note(kind, text) => return self.send_note(*kind, text),
+            Request::Claim(description) if state.is_policy_unchecked => {
+                return self.file_report(description.clone());
+            }
             Request::Claim(_) => Notice::Text(Text::ClaimNotOpened),
             Request::Contact(_) => Notice::Text(Text::ContactUnchanged),
             Request::Cancellation(_) if state.claims.is_empty() => {

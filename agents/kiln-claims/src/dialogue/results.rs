@@ -4,7 +4,7 @@ use kiln_agent::{ActionResult, ActionStatus};
 
 use super::Step;
 use super::limits::MAX_CODE_ATTEMPT_COUNT;
-use super::state::{KnownClaim, Notice, Payout, Phase, Request};
+use super::state::{Confirmation, KnownClaim, Notice, Payout, Phase, Request};
 use crate::api::{Claim, NoteKind, Operation, Policy, PolicyStatus, is_number_presented};
 use crate::language::Text;
 
@@ -16,16 +16,20 @@ impl Step<'_> {
         let Some(operation) = Operation::from_tool_name(&result.tool) else {
             return;
         };
-        let is_awaited = self.state.phase == Phase::Result(operation);
+        let is_awaited = match self.state.phase {
+            Phase::Result(awaited) => awaited == operation,
+            // The offer is looked up during this question.
+            Phase::Confirmation(Confirmation::Payout(_)) => operation == Operation::LookUpClaim,
+            _ => false,
+        };
         let is_usable = match (operation, result.status()) {
             (Operation::PayOffer, _) => return self.apply_payout_result(result),
-            // The platform retries these, and parks them for an operator if they fail.
-            (Operation::AddNote | Operation::NotifyCaller, _) => return,
+            // The platform repeats these until they have an outcome.
+            (Operation::AddNote | Operation::NotifyCaller | Operation::FileReport, _) => return,
             (Operation::LookUpClaim, ActionStatus::Succeeded) => serde_json::from_str(&result.body)
                 .map(|claim| self.apply_claim_lookup(claim))
                 .is_ok(),
             _ if !is_awaited => return,
-            (_, ActionStatus::Delayed) => return self.output.remark = Some(Text::SystemSlow),
             (Operation::LookUpPolicy, ActionStatus::Succeeded) => {
                 serde_json::from_str(&result.body)
                     .map(|policy| self.apply_policy(policy))
@@ -37,18 +41,32 @@ impl Step<'_> {
             _ => false,
         };
         if !is_usable && is_awaited {
-            self.apply_system_failure();
+            self.apply_system_failure(operation);
         }
     }
 
-    /// Files the caller's words and transfers the call. She can ask again if the transfer fails.
-    fn apply_system_failure(&mut self) {
-        self.drop_requests();
-        self.send_transcript();
-        self.state.submitted_description.clear();
-        self.state.phase = Phase::Idle;
-        self.state.add_request(Request::Transfer);
-        self.output.remark = Some(Text::SystemFailed);
+    /// Goes on without the claims system: a loss becomes a report, and the requests for its data fail.
+    fn apply_system_failure(&mut self, operation: Operation) {
+        let state = &mut *self.state;
+        let is_first_lookup = operation == Operation::LookUpPolicy && !state.has_policy();
+        if matches!(state.phase, Phase::Result(_)) {
+            state.phase = Phase::Idle;
+        }
+        if is_first_lookup || operation == Operation::OpenClaim {
+            (state.cover, state.is_policy_unchecked) = (None, true);
+            // This is the loss of the unfinished claim, or of a report on a policy that she has corrected.
+            let description = std::mem::take(&mut state.submitted_description);
+            if !description.is_empty() {
+                state.add_request(Request::Claim(description));
+            } else if state.requests.iter().all(Request::needs_lookup) {
+                state.add_request(Request::Loss(String::new()));
+            }
+        }
+        state.remove_requests(Request::needs_lookup);
+        self.add_notice(Notice::Text(match is_first_lookup {
+            true => Text::PolicyUnchecked,
+            false => Text::SystemUnavailable,
+        }));
     }
 
     fn apply_policy(&mut self, policy: Policy) {
@@ -56,7 +74,9 @@ impl Step<'_> {
         if policy.policy_number != self.state.policy_number {
             return;
         }
-        let is_code_check = self.state.has_policy();
+        let is_code_check = self.state.cover.is_some();
+        let reported_description = std::mem::take(&mut self.state.submitted_description);
+        self.state.is_policy_unchecked = false;
         self.state.phase = Phase::PolicyNumber;
         let PolicyStatus::Verified(cover) = policy.status else {
             let is_unknown = policy.status == PolicyStatus::Unknown;
@@ -115,6 +135,9 @@ impl Step<'_> {
         }
         let state = &mut *self.state;
         state.claim_index = newest_index;
+        if newest_index.is_none() && !reported_description.is_empty() {
+            state.add_request(Request::Claim(reported_description));
+        }
         // She may have rejected the confirmation of this loss only for its policy number.
         if let Some(Request::Loss(description)) = state
             .requests

@@ -27,6 +27,9 @@ pub struct State {
     /// Present if the caller may claim on `policy_number`.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) cover: Option<Cover>,
+    /// The claims system did not answer, so a loss on `policy_number` becomes a report.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_policy_unchecked: bool,
     /// The caller confirmed all of `policy_number`, and has said no digits since.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_policy_confirmed: bool,
@@ -40,7 +43,7 @@ pub struct State {
     /// The index in `claims` of the one under discussion.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) claim_index: Option<usize>,
-    /// The description of the claim that is being opened.
+    /// The description of the claim that is being opened, or of the reports so far.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) submitted_description: String,
     /// The statements since the caller's last turn, which she may not have heard.
@@ -112,6 +115,13 @@ pub(super) enum Request {
 }
 
 impl Request {
+    pub fn needs_lookup(&self) -> bool {
+        matches!(
+            self,
+            Self::Verification | Self::Cover | Self::Status | Self::Payout(_)
+        )
+    }
+
     fn get_rank(&self) -> u8 {
         match self {
             Self::Policy(_) => 0,
@@ -285,7 +295,12 @@ pub(super) struct Counts {
 
 impl State {
     pub(super) fn has_policy(&self) -> bool {
-        self.cover.is_some()
+        self.cover.is_some() || self.is_policy_unchecked
+    }
+
+    pub(super) fn forget_policy(&mut self) {
+        self.cover = None;
+        (self.is_policy_unchecked, self.is_policy_confirmed) = (false, false);
     }
 
     pub(super) fn get_claim(&self) -> Option<&KnownClaim> {

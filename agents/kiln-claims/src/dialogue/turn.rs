@@ -231,7 +231,7 @@ impl Step<'_> {
     fn apply_fragment(&mut self, intents: Vec<Intent>, utterance: &Utterance, text: &str) -> bool {
         use Intent::{ClaimReference, Cover, Loss, Note, Payout, Question, Status, Timing};
         let is_detail = matches!(self.state.phase, Phase::Idle | Phase::Result(_))
-            && self.state.claim_index.is_some()
+            && (self.state.claim_index.is_some() || self.state.is_policy_unchecked)
             && self.output.withdrawn_claim_index.is_none()
             && !utterance.matches(Rule::CardContext);
         let is_usable = self.input.is_gap_short()
@@ -309,7 +309,9 @@ impl Step<'_> {
             Phase::PolicyNumber if is_small_talk => self.reject_turn(Text::KeypadHint),
             Phase::PolicyNumber => self.reject_turn(Text::Thanks),
             _ if is_small_talk => self.reject_turn(Text::Listening),
-            _ if state.claim_index.is_none() => self.reject_turn(Text::Thanks),
+            _ if state.claim_index.is_none() && !state.is_policy_unchecked => {
+                self.reject_turn(Text::Thanks)
+            }
             // She may have objected in words that the interpreter does not know.
             _ if state.get_claim().is_some_and(KnownClaim::is_cancellable) => {
                 self.output.remark = Some(Text::DetailOnlyNoted)

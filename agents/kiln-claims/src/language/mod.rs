@@ -48,7 +48,7 @@ define_keys! {
 define_keys! {
     /// A template.
     Text:
-    DigitNames ListSeparator UnknownWord Introduction EmergencyNumber SafetyAdvice Referral Acknowledgement Pause
+    DigitNames ListSeparator UnknownWord Introduction EmergencyNumber SafetyAdvice Referral ReferralPause Acknowledgement Pause
     Transfer Goodbye
     PolicyQuestion PartialPolicyQuestion PartialNumberQuestion CodeQuestion LossQuestion
     RepeatQuestion IdleQuestion
@@ -57,10 +57,10 @@ define_keys! {
     PolicyUnknown PolicyNotHeld ClaimOpened ExistingClaim ClaimName OutcomeClaimName StatusOffered StatusAccepted
     StatusUnderReview StatusDeclined Cover Paid NotPaid PaymentPending PaymentUnconfirmed
     AlreadyRequested ClaimNotOpened ContactChanged ContactUnchanged PayoutNotCancelled
-    NothingChanged NoClaim LineFault
+    NothingChanged NoClaim PolicyUnchecked ReportFiled SystemUnavailable LineFault
     Thanks DetailNoted DetailNotedWithOptions DetailOnlyNoted VoiceHint FragmentNoted QuestionNoted RequestDeferred LossDeferred AnswerHint KeypadHint
     PolicyHint Listening Unintelligible InvalidPolicyNumber InvalidContactNumber CodeRejected
-    Identity OtherService NeedsPerson Stalled SystemSlow SystemFailed
+    Identity OtherService NeedsPerson Stalled
     OfferInstruction OfferTerms OfferAnnouncement OfferCancelled EarlierOfferCancelled
     CancellationUnconfirmed OfferDuplicate
 }

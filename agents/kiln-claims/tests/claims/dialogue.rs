@@ -219,21 +219,12 @@ fn referral_is_repeated_until_the_caller_has_heard_999() {
         .open_claim()
         .play_turns(&["i can smell gas"]);
     call.interrupt_reply(2);
-    assert_eq!(call.say_turn("i would like the payout").question, None);
+    assert_eq!(call.say_turn("i would like the payout").statement, None);
     call.assert_reply_contains("999");
     assert_eq!(
         call.say_turn("we are outside now").question,
         Some(Question::PayoutConfirmation)
     );
-}
-
-#[test]
-fn slow_lookup_keeps_the_call_and_failed_lookup_transfers_it() {
-    let mut call = Conversation::new();
-    call.say_turn(POLICY_WORDS);
-    assert!(call.report_status(ActionStatus::Delayed).is_awaiting_result);
-    call.report_status(ActionStatus::Parked);
-    assert_eq!(call.plan.ending(), Ending::Transfer);
 }
 
 #[test]

@@ -242,7 +242,7 @@ async fn list_broken_rules(is_faulty: bool) -> Vec<&'static str> {
         superseded_offer: claim.offer,
     };
     let results = run_checks(&ClaimsClient::new(&url, None).unwrap(), &fixture).await;
-    assert_eq!(results.len(), 10);
+    assert_eq!(results.len(), 11);
     results
         .into_iter()
         .filter_map(|result| result.failure.map(|_| result.rule))
@@ -300,4 +300,27 @@ async fn sent_note_keeps_its_permit_after_its_attempt_has_ended() {
     let next_event =
         std::iter::from_fn(|| events.try_recv().ok()).find(|event| event != "first started");
     assert_eq!(next_event.unwrap(), "first finished");
+}
+
+#[tokio::test]
+async fn lookup_is_repeated_and_then_fails_without_an_unknown_outcome() {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let shared_count = Arc::clone(&request_count);
+    let url = start_server(move || async move {
+        shared_count.fetch_add(1, Ordering::Relaxed);
+        StatusCode::BAD_GATEWAY
+    })
+    .await;
+    let toolbox = build_toolbox(ToolSettings {
+        url,
+        ..Default::default()
+    });
+    let call = ToolCall {
+        tool: Operation::LookUpClaim.tool_name().into(),
+        arguments: r#"{"claim_id":"c"}"#.into(),
+        ..Default::default()
+    };
+    let response = toolbox.unwrap().invoke(call).await;
+    assert_eq!(response.status(), ToolStatus::Rejected);
+    assert!((2..=5).contains(&request_count.load(Ordering::Relaxed)));
 }

@@ -36,7 +36,8 @@ fn result_after_an_emergency_referral_resumes_nothing() {
         let mut call = Conversation::new().play_turns(&turns[..index]);
         call.say_turn(turns[index]);
         call.say_turn("i can smell gas");
-        assert_eq!(call.finish_action().question, None);
+        call.finish_action();
+        call.assert_reply_contains("when you are ready");
         assert!(call.get_last_reply().contains("999") && call.pending_actions.is_empty());
         assert_eq!(call.say_turn("okay it is safe now").offer_amount, None);
     }

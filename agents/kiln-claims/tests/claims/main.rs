@@ -6,6 +6,7 @@ mod faulty_systems;
 mod intents;
 mod late_results;
 mod limits;
+mod outage;
 mod payout;
 mod random_interpreter;
 mod server;

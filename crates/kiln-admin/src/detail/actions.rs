@@ -59,8 +59,10 @@ pub struct ActionDetail {
     pub needs_audio_review: bool,
     /// The only defect is that the call ended in the hold, over ten minutes ago.
     pub is_batch_eligible: bool,
-    /// The caller confirmed that it may be sent after the call, which the executor does if no later call concerns it.
+    /// The executor takes it: it is deferrable, or the caller confirmed that it may be sent after the call.
     pub is_deferred: bool,
+    #[serde(skip)]
+    is_deferrable: bool,
     #[serde(skip)]
     has_completed_hold: bool,
     /// The request's `notification` action.
@@ -184,6 +186,7 @@ impl ActionDetail {
             needs_audio_review: false,
             is_batch_eligible: false,
             is_deferred: false,
+            is_deferrable: action.can_defer() && !is_held,
             has_completed_hold: false,
             notification: None,
             release: Append {
@@ -238,6 +241,7 @@ impl ActionDetail {
             ActionStatus::Refused => ActionState::Refused,
             ActionStatus::Duplicate => ActionState::Duplicate,
             ActionStatus::Parked => {
+                self.is_deferred |= self.is_deferrable;
                 self.park_reason = Some(match self.state {
                     ActionState::Held if self.has_completed_hold => ParkReason::ReleaseNotStored,
                     ActionState::Held => ParkReason::HoldIncomplete,

@@ -304,3 +304,44 @@ fn lease_keeps_other_executors_idle() {
     run_passes(&fixture, &tools);
     assert_eq!(tools.summarize_requests(), (vec![], 0));
 }
+
+fn defer_report(fixture: &Fixture, index: u64, age_minutes: u64) -> String {
+    let mut call = ConsentCall::new(index, age_minutes, 900);
+    call.action.is_deferrable = Some(true);
+    let mut call = call.remove_consent();
+    fixture.archive.add_deferred_call(call.id).unwrap();
+    call.finish_call(fixture, ActionStatus::Parked)
+}
+
+#[test]
+fn deferrable_actions_outlast_any_number_of_probes_and_restarts() {
+    let (fixture, admin) = create_admin(&[]);
+    let ids = Vec::from_iter((10..40).map(|index| defer_report(&fixture, index, 600)));
+    let failing_tools = Tools::new(Some(ToolStatus::Retry));
+    for _ in 0..10 {
+        run_passes(&fixture, &failing_tools);
+    }
+    assert_eq!(failing_tools.summarize_requests().0.len(), 20);
+    let tools = Tools::new(Some(ToolStatus::Succeeded));
+    run_passes(&fixture, &tools);
+    run_passes(&fixture, &tools);
+    let expected = Vec::from_iter((10..40).map(|index| format!("offer-{index}-900")));
+    assert_eq!(tools.summarize_requests(), (expected, 0));
+    assert_eq!(count_listed_calls(&fixture), 0);
+    for id in ids {
+        assert_eq!(read_action(&admin, &id).state, ActionState::Succeeded);
+    }
+}
+
+#[test]
+fn deferrable_action_is_left_to_an_operator_if_its_key_may_have_expired_or_the_tool_asks() {
+    for (age_minutes, request_count) in [(60, 1), (48 * 60, 0)] {
+        let (fixture, admin) = create_admin(&[]);
+        let id = defer_report(&fixture, 1, age_minutes);
+        let tools = Tools::new(Some(ToolStatus::NeedsOperator));
+        run_passes(&fixture, &tools);
+        assert_eq!(tools.summarize_requests().0.len(), request_count);
+        assert_eq!(read_action(&admin, &id).state, ActionState::Parked);
+        assert_eq!(count_listed_calls(&fixture), 0);
+    }
+}

@@ -422,6 +422,9 @@ impl Call {
             let released = self
                 .consents
                 .apply_record(record, self.history.speech_end_frame);
+            if let Some((id, action)) = self.actions.find_deferred_action(kind) {
+                self.consents.notify_executor(id, action);
+            }
             self.actions.apply_record(kind, released);
             if !self.consents.is_empty() {
                 // The pass may have advanced the consents before this record.

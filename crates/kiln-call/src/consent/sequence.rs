@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_consent::sequence::{self, Admission, Obstacle, RefusalOutcome};
-use kiln_protocol::dialogue::ActionStatus;
+use kiln_protocol::dialogue::{Action, ActionId, ActionStatus};
 use kiln_protocol::record::{ActionReleased, ResultStored, SequenceRead, record::Kind};
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
 use kiln_protocol::{CallId, Timestamp};
@@ -27,6 +27,18 @@ impl Consents {
             Some(consent.build_append(self.call_id, kind))
         });
         self.sequence_client.drive_append(append, wakeup, context);
+    }
+
+    /// Queues the entry that lists the call for the executor, which then reads all its actions.
+    pub fn notify_executor(&mut self, id: ActionId, action: &Action) {
+        if !std::mem::replace(&mut self.is_executor_notified, true) {
+            self.final_appends.push(Append {
+                business_key: id.format_with_call(self.call_id),
+                entry: sequence::build_entry(EntryKind::Request, self.call_id, id, action),
+                known_length: 0,
+                is_deferred: Some(true),
+            });
+        }
     }
 
     /// Returns the record that follows from `entries`, the sequence after an attempt at `append`.

@@ -12,7 +12,7 @@ use crate::session::Session;
 fn start_reply(has_long_fence: bool) -> Session {
     let mut session = Session::start_with_open_claim();
     session.host.context.has_long_fence = has_long_fence;
-    session.say_sentence("the floor is ruined");
+    session.say_sentence("the floor is warped");
     session.wait_for_agent();
     session.send_silence(600);
     session

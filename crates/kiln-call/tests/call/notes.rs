@@ -5,7 +5,8 @@ use std::time::Duration;
 use kiln_claims::api::{LedgerEvent, Operation};
 use kiln_protocol::record::CloseReason;
 
-use crate::session::{Session, assert_contains};
+use crate::host::Delivery;
+use crate::session::{POLICY_NUMBER, Session, assert_contains, is_tool_response};
 
 const DETAILS: [&str; 2] = ["we were asleep upstairs", "the plumber came at noon"];
 
@@ -104,5 +105,34 @@ fn last_words_are_noted_once_whenever_the_caller_hangs_up() {
                 "{text:?}, {delay_ms} ms: {notes:?}"
             );
         }
+    }
+}
+
+#[test]
+fn report_in_an_outage_is_left_to_the_executor_only_after_the_call() {
+    for has_takeover in [false, true] {
+        let mut session = Session::start_after_greeting();
+        session.host.context.settings.action_deferral_ms = 20_000;
+        session.inject_fault(is_tool_response, u32::MAX, Delivery::Fail);
+        session.say_sentence(POLICY_NUMBER);
+        session.wait_for_words("What happened?");
+        assert_contains(&session.take_turn("a pipe burst"), "filing your report");
+        for detail in DETAILS.repeat(2) {
+            // A filler would play in this silence if the call still waited for the lookup.
+            let start = session.get_time();
+            session.send_silence(3_000);
+            assert_eq!(session.get_heard_text(start), "");
+            assert_contains(&session.take_turn(detail), "adding that");
+        }
+        let archive = session.host.archive.archive.clone();
+        assert_eq!(archive.list_deferred_calls().unwrap(), []);
+        if has_takeover {
+            session.host.take_over(false, false);
+        }
+        session.finish_call();
+        assert_eq!(
+            archive.list_deferred_calls().unwrap(),
+            [session.host.call_id]
+        );
     }
 }

@@ -16,7 +16,6 @@ use kiln_liveness::{
 };
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::ClientReport;
-use kiln_protocol::node::Stage;
 
 use self::pools::PoolLimits;
 pub(crate) use self::pools::{PoolSample, PoolSamples};
@@ -61,19 +60,17 @@ pub(crate) enum Refusal {
     Capacity,
     Utilization,
     Cpu,
-    Claims,
     Rate,
 }
 
 impl Refusal {
-    pub const NAMES: [&str; 8] = [
+    pub const NAMES: [&str; 7] = [
         "draining",
         "not_ready",
         "log",
         "capacity",
         "utilization",
         "cpu",
-        "claims",
         "rate",
     ];
 }
@@ -84,7 +81,6 @@ impl From<Resource> for Refusal {
             Resource::Rating => Self::Capacity,
             Resource::ControllerCpu | Resource::GatewayCpu => Self::Cpu,
             Resource::Log => Self::Log,
-            Resource::Pool(Stage::Tool) => Self::Claims,
             Resource::Pool(_) | Resource::WorkerCpu => Self::Utilization,
         }
     }

@@ -1,4 +1,4 @@
-//! Estimates the calls that the worker pools and the claims system can serve.
+//! Estimates the calls that the model pools can serve.
 
 use kiln_liveness::{Budget, ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT, Resource};
 use kiln_protocol::ZONE_COUNT;
@@ -136,7 +136,9 @@ impl PoolLimits {
         let demands = Stage::ALL
             .into_iter()
             .zip(self.demands)
-            .filter(|(_, demand)| demand.slot_count > 0.0);
+            .filter(|(_, demand)| demand.slot_count > 0.0)
+            // An agent goes on without a tool that is slow or fails.
+            .filter(|(stage, _)| *stage != Stage::Tool);
         demands.map(move |(stage, demand)| {
             let slots_per_call =
                 (demand.per_established_call / planned_utilization).max(demand.per_active_call);

@@ -218,16 +218,10 @@ fn pool_limit_starts_from_the_plan_and_follows_the_measured_demand() {
 }
 
 #[test]
-fn slow_claims_system_limits_the_calls_until_it_recovers() {
+fn slow_claims_system_refuses_no_call() {
     let mut fixture = Fixture::new(RATED_COUNT);
-    fixture.pool = (Stage::Tool, 300.0, 0.02);
+    fixture.pool = (Stage::Tool, 300.0, 0.2);
     fixture.assert_calls(60, 3030..=3032, Refusal::Capacity);
-    fixture.pool.2 = 0.2;
-    fixture.offer_calls(20);
-    fixture.end_calls_above(900);
-    fixture.assert_calls(60, 1250..=1550, Refusal::Claims);
-    fixture.pool.2 = 0.02;
-    fixture.assert_calls(40, 3030..=3032, Refusal::Capacity);
 }
 
 #[test]

@@ -154,6 +154,13 @@ impl Report {
                 )
             }));
         }
+        let get_checked = |key| self.totals.checked.get(key).copied().unwrap_or(0);
+        let unfiled_count = get_checked("reports") - get_checked("filed_reports");
+        shares.push((
+            divide_counts(unfiled_count, get_checked("reports")),
+            0.0,
+            "of reports were not filed",
+        ));
         let failures = shares
             .into_iter()
             .filter(|(share, limit, _)| share > limit)

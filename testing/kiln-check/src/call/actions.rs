@@ -38,7 +38,7 @@ impl CallCheck<'_> {
                         continue;
                     };
                     facts.is_released = !action.needs_hold && request.is_none();
-                    facts.approval_problem = match facts.is_payout {
+                    facts.approval_problem = match facts.operation == Operation::PayOffer {
                         true => self.find_consent_problem(id, action, log_indexes),
                         false => self.find_intent_problem(action),
                     };
@@ -56,6 +56,9 @@ impl CallCheck<'_> {
                     Kind::ActionFinished(result) if result.id == *id => {
                         facts.state = match result.status() {
                             ActionStatus::Delayed => facts.state,
+                            ActionStatus::Rejected if facts.operation.is_lookup() => {
+                                ActionState::Failed
+                            }
                             ActionStatus::Succeeded | ActionStatus::Rejected => ActionState::Done,
                             ActionStatus::Withdrawn
                                 if requests.iter().any(|(request_id, _)| request_id == id) =>
@@ -156,7 +159,7 @@ impl CallCheck<'_> {
 /// Returns `None` for another agent's tool, which leaves nothing in the claims ledger.
 fn build_facts(action: &Action, key: String) -> Option<ActionFacts> {
     Some(ActionFacts {
-        is_payout: Operation::from_tool_name(&action.tool)? == Operation::PayOffer,
+        operation: Operation::from_tool_name(&action.tool)?,
         key,
         request_hash: hash_request(&action.tool, &action.arguments),
         is_released: true,

@@ -67,6 +67,7 @@ impl CallCheck<'_> {
             {
                 statements.push(Statement::EarlierClaim);
             }
+            statements.extend(heard.is_report_filed.then_some(Statement::ReportFiled));
             statements.extend(
                 heard
                     .offer_amount
