@@ -1,11 +1,12 @@
 //! Words and keys that reached a gateway and entered no turn.
 
-use kiln_check::ViolationKey::WordsLost;
+use kiln_check::ViolationKey::{FramesLost, WordsLost};
 use kiln_check::{CallObservation, Exemption, GatewayFaultKind, Transport, WordKind};
+use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{
-    CloseReason, LateFrames, LateTranscript, LegStarted, LineClosed, SourceStarted, StepCommitted,
-    Word,
+    CloseReason, LateFrames, LateTranscript, LegStarted, LineClosed, SourceEnded, SourceStarted,
+    StepCommitted, Word,
 };
 use zerocopy::IntoBytes;
 
@@ -71,6 +72,46 @@ fn late_input_needs_a_request_that_the_caller_heard() {
             let count = report.excused.get_count(Exemption::WordsInLateTranscripts);
             assert_eq!(count, u64::from(expected.is_none()));
         }
+    }
+}
+
+#[test]
+fn late_word_may_be_unrecognized_only_if_neither_part_of_it_is_half() {
+    // The frames from 800 are late, and the line loses the word's frames in `lost_frames`.
+    for (lost_frames, reply, expected) in [
+        (800..802, "Sorry, the line broke up.", None),
+        (800..802, "What happened?", Some(WordsLost)),
+        (800..801, "Sorry, the line broke up.", Some(WordsLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.spoken_words.push(("late", 796, WordKind::Speech));
+            history.lose_frames(lost_frames.clone());
+            add_late_input(history, UNKNOWN_WORD, reply);
+            for record in &mut history.records {
+                if let Some(Kind::LateTranscript(late)) = &mut record.kind {
+                    late.words[0].first_frame = 800;
+                }
+            }
+            history.prepare_observation = |observation| observation.record_turn_start(950);
+        });
+    }
+}
+
+#[test]
+fn source_that_failed_before_its_first_logged_frame_is_a_gap() {
+    for (is_complete, expected) in [(false, None), (true, Some(FramesLost))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.gateway_change_frame = Some(950);
+            history.add_gateway_fault(1, 960..1000, GatewayFaultKind::Kill);
+            history.logged_frames.truncate(950);
+            let ended = SourceEnded {
+                source: 1,
+                is_complete,
+            };
+            history.add_record(950, Kind::SourceEnded(ended));
+            let reason = CloseReason::CallerHungUp.into();
+            history.add_record(950, Kind::LineClosed(LineClosed { reason }));
+        });
     }
 }
 
