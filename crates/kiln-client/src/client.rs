@@ -170,6 +170,7 @@ impl<Id: Copy + Eq> Client<Id> {
             audio: *audio,
         };
         call.next_sequence += 1;
+        call.playout.record_input(received_at);
         if call.is_scheduled {
             call.playout.fence.record_caller_frame(&frame);
         }

@@ -21,6 +21,8 @@ pub struct Fence {
     start_flagged_at: Timestamp,
     /// The same for audio that continues.
     continuation_flagged_at: Timestamp,
+    /// When delayed caller frames last arrived. They can hold more speech than the short fence allows for.
+    backlog_at: Timestamp,
 }
 
 impl Fence {
@@ -33,6 +35,11 @@ impl Fence {
     /// Grants the long fence, or with `None` revokes it.
     pub fn set_thresholds(&mut self, thresholds: Option<SoundThresholds>) {
         self.thresholds = thresholds;
+    }
+
+    /// Records that delayed caller frames arrived at `received_at`.
+    pub(crate) fn record_backlog(&mut self, received_at: Timestamp) {
+        self.backlog_at = received_at;
     }
 
     /// Flags `frame` if it has a key, a gap, a hold or a sound that may stop the agent's audio.
@@ -76,6 +83,7 @@ impl Fence {
             && now - input_read_at <= MAX_UNREAD_DURATION;
         let max_age = match is_long {
             true => LONG_FENCE_AGE,
+            false if is_start && self.stamp < self.backlog_at => return false,
             false => SHORT_FENCE_AGE,
         };
         now - self.stamp <= max_age

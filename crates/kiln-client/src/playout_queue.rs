@@ -11,6 +11,12 @@ use crate::fence::Fence;
 
 /// After a longer gap, a frame is a start. A frame that is this late is not caught up.
 const MAX_GAP: Duration = Duration::from_millis(60);
+/// Caller frames are overdue once the newest is older than this. They may hold her speech.
+const MAX_INPUT_AGE: Duration = Duration::from_millis(60);
+/// After this long without a caller frame the input has stopped, and audio may start without it.
+const INPUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// This many caller frames that arrive together were delayed.
+const MIN_BACKLOG_FRAME_COUNT: u32 = 3;
 /// Controllers send at most 50 unplayed frames.
 const MAX_FRAME_COUNT: usize = 128;
 
@@ -21,6 +27,10 @@ const MAX_FRAME_COUNT: usize = 128;
 pub struct PlayoutQueue {
     pub(crate) played_epoch: Epoch,
     pub(crate) played_frame_count: u32,
+    /// When the newest caller frame arrived.
+    input_at: Option<Timestamp>,
+    /// The caller frames that arrived together with that one, itself included.
+    burst_frame_count: u32,
     live_epoch: Epoch,
     frames: VecDeque<Audio>,
     /// Decides whether the next frame may play.
@@ -47,6 +57,34 @@ impl PlayoutQueue {
     /// Returns when the last frame played.
     pub fn get_played_time(&self) -> Timestamp {
         self.played_at
+    }
+
+    /// Records the arrival of a caller frame.
+    #[inline]
+    pub(crate) fn record_input(&mut self, received_at: Timestamp) {
+        let previous_at = self.input_at.replace(received_at);
+        self.burst_frame_count = match previous_at {
+            Some(time) if received_at - time < FRAME_DURATION / 2 => {
+                self.burst_frame_count.saturating_add(1)
+            }
+            _ => 1,
+        };
+        if self.burst_frame_count >= MIN_BACKLOG_FRAME_COUNT {
+            self.fence.record_backlog(received_at);
+        }
+    }
+
+    /// Returns whether the next frame would start audio while caller frames are overdue. After a
+    /// pause of a virtual machine or of the network, they arrive later than the timer fires.
+    #[inline]
+    pub(crate) fn is_start_awaiting_input(&self, now: Timestamp) -> bool {
+        (self.input_at).is_some_and(|time| (MAX_INPUT_AGE..INPUT_TIMEOUT).contains(&(now - time)))
+            && self.is_start(now)
+    }
+
+    #[inline]
+    fn is_start(&self, now: Timestamp) -> bool {
+        self.count_played_frames() == 0 || now - self.played_at > MAX_GAP
     }
 
     /// Returns whether a frame is queued, or played so recently that no gap is audible yet.
@@ -115,8 +153,7 @@ impl PlayoutQueue {
         input_read_at: Timestamp,
     ) -> Option<(Epoch, u32, Audio)> {
         let index = self.count_played_frames();
-        let is_start = index == 0 || now - self.played_at > MAX_GAP;
-        if !self.fence.allows_frame(now, input_read_at, is_start) {
+        if !(self.fence).allows_frame(now, input_read_at, self.is_start(now)) {
             return None;
         }
         let audio = self.frames.pop_front()?;

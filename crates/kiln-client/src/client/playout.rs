@@ -161,6 +161,11 @@ impl<Id: Copy + Eq> Client<Id> {
             let renewal = client_control::Kind::RenewLease(now.as_micros());
             connection.push_control(route.stream, renewal);
         }
+        if call.playout.is_start_awaiting_input(now) {
+            // This wait must not count against the controller.
+            call.held_since = None;
+            return None;
+        }
         (call.playout.fence).renew_stamp(connection.stamp.unwrap_or_default());
         let has_lease = !self.settings.needs_lease || call.lease.is_valid(now);
         if has_lease

@@ -114,9 +114,55 @@ fn flagged_frame_applies_the_short_fence_until_the_controller_has_handled_it() {
             if is_flagged { 6 } else { 11 }
         );
         harness.controllers[0].is_delayed = false;
-        harness.advance_ms(1000);
+        for _ in 0..50 {
+            harness.client.send_frame(harness.now, call, &SILENCE);
+            harness.advance_ms(20);
+        }
         assert_eq!(count_played_frames(&harness), 50);
         assert_eq!(harness.controllers[0].rewinds, []);
+    }
+}
+
+#[test]
+fn audio_starts_only_once_overdue_caller_frames_have_arrived_or_timed_out() {
+    for (has_input, wait_ms) in [(true, 10), (false, 550)] {
+        let (mut harness, call) = start_call();
+        harness.client.send_frame(harness.now, call, &SILENCE);
+        harness.advance_ms(100);
+        send_reply(&mut harness, 1);
+        harness.advance_ms(400);
+        assert_eq!(count_played_frames(&harness), 0);
+        if has_input {
+            harness.client.send_frame(harness.now, call, &SILENCE);
+        }
+        harness.advance_ms(wait_ms);
+        let metrics = harness.client.metrics();
+        assert_eq!((metrics.played_frame_count, metrics.failover_count), (1, 0));
+    }
+}
+
+#[test]
+fn audio_continues_while_caller_frames_are_overdue() {
+    let (mut harness, call) = start_call();
+    harness.client.send_frame(harness.now, call, &SILENCE);
+    send_reply(&mut harness, 20);
+    harness.advance_ms(400);
+    assert_eq!(count_played_frames(&harness), 20);
+}
+
+#[test]
+fn audio_starts_after_delayed_speech_only_once_the_controller_has_handled_it() {
+    for (frame_count, expected_count) in [(1, 1), (7, 0)] {
+        let (mut harness, call) = start_call();
+        harness.controllers[0].round_trip_ms = 20;
+        send_reply(&mut harness, 1);
+        for _ in 0..frame_count {
+            harness.client.send_frame(harness.now, call, &LOUD);
+        }
+        harness.advance_ms(1);
+        assert_eq!(count_played_frames(&harness), expected_count);
+        harness.advance_ms(50);
+        assert_eq!(count_played_frames(&harness), 1);
     }
 }
 
