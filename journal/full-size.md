@@ -146,3 +146,16 @@ Half of the surviving gateways had their final load 3 s after the fault, 90% aft
 
 **Question.** Is the mesh what saturates a controller on these machines? With 9 gateways instead of 88 and the same calls on each machine, what
 does a controller cost, which packets remain, and what causes the stutter that is left?
+
+`peak` with 5,000 SIP calls on 29 machines, one run. The script stopped the archive before the history check, so it has no verdict, and its figures are of the steady period.
+
+| | 5,000 calls, 9 gateways | 40,000 calls, 88 gateways |
+|---|---|---|
+| p50, p90, p99 in ms | 510, 660, 2,245 | 603, 830, 2,671 |
+| Stutter; its floor | 0.94%; 0 | 16.8%; 5.95% |
+| A controller with about 1,650 calls: computing, kernel, whole host | 35%, 11%, 39% | 40%, 17%, 66% |
+| Stolen from the median gateway; log replica; workers' host | 5%; 2%; 2% | 12%; 14%; 18% |
+| Calls that changed controller | 58 | 16,879 |
+
+**Answer.** The mesh costs a controller about 11% of a core and its tunnel 70% more. The rest of the difference is the hosts, which steal more
+from a larger cluster. A packet costs the tunnel about twice what it costs Kiln, so a gateway's host is three times as busy as the gateway.

@@ -37,6 +37,7 @@ paths:
       summary: Search live and archived calls, newest first
       description: Any label that the agent sets can be matched as `label.KEY=VALUE`.
       parameters:
+        - { name: id, in: query, schema: { $ref: "#/components/schemas/CallId" } }
         - { name: caller, in: query, schema: { type: string } }
         - { name: label.policy, in: query, schema: { type: string } }
         - { name: label.claim, in: query, schema: { type: string } }
@@ -109,6 +110,23 @@ paths:
         "200":
           description: The actions
           content: { application/json: { schema: { $ref: "#/components/schemas/ActionList" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /actions/count:
+    get:
+      operationId: countParkedActions
+      x-role: viewer
+      summary: The number of parked actions, up to about 99. It is not logged as a read
+      responses:
+        "200":
+          description: The count
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [count, is_partial]
+                properties:
+                  count: { type: integer }
+                  is_partial: { type: boolean, description: There may be more }
         default: { $ref: "#/components/responses/Error" }
   /actions/batch:
     post:
@@ -277,7 +295,7 @@ components:
         type: object
         required: [stage, start_ms, end_ms]
         properties:
-          stage: { enum: [asr, turn_detector, wait, reasoning, tts, noise, delivery] }
+          stage: { enum: [asr, turn_detector, wait, reasoning, tts, noise, log, delivery] }
           start_ms: { type: integer }
           end_ms: { type: integer }
     UnavailableLogGroups:
@@ -346,11 +364,12 @@ components:
           type: array
           items:
             type: object
-            required: [turn, start_ms, latency_ms, cause, stages, wait_reason, confidence]
+            required: [turn, start_ms, latency_ms, answer_ms, cause, stages, wait_reason, confidence]
             properties:
               turn: { type: integer }
               start_ms: { type: integer, description: The end of the caller's last word }
               latency_ms: { type: integer, description: The time until the reply played }
+              answer_ms: { type: [integer, "null"], description: The time until the reply to a tool's result played }
               cause: { type: string, description: The longest of `stages` }
               stages: { $ref: "#/components/schemas/Stages" }
               wait_reason: { enum: [score, missing_score, unfinished_number, unfinished_clause, context, gap, keypad, timer, null] }
@@ -466,11 +485,29 @@ components:
         similar_callers: { type: array, items: { type: string }, description: Other formats of the number that still have calls }
     Overview:
       type: object
-      required: [call_capacity, ready_call_capacity, call_limit, sample_age_ms, problems, job_errors, undelivered_call_count, history, nodes, pools]
+      required: [call_capacity, ready_call_capacity, call_limit, capacity, sample_age_ms, problems, job_errors, undelivered_call_count, history, nodes, pools]
       properties:
         call_capacity: { type: integer, description: The rating in the cluster file }
         ready_call_capacity: { type: integer, description: The part of the rating whose controllers are ready }
         call_limit: { type: integer, description: The most calls that the controllers would admit now }
+        capacity:
+          type: object
+          required: [active_calls, waiting_calls, short_without_zone, resources]
+          properties:
+            active_calls: { type: integer }
+            waiting_calls: { type: integer, description: Calls that ring or wait in a queue }
+            short_without_zone: { type: array, items: { type: string }, description: The resources that would be over their limit after the loss of a zone }
+            resources:
+              description: The lowest limit first. A named agent's pool has no limit
+              type: array
+              items:
+                type: object
+                required: [name, limit, limit_without_zone, utilization]
+                properties:
+                  name: { type: string }
+                  limit: { type: [integer, "null"], description: The calls that the resource admits }
+                  limit_without_zone: { type: [integer, "null"], description: The same without the zone that has most of it }
+                  utilization: { type: number }
         sample_age_ms: { type: [integer, "null"] }
         undelivered_call_count: { type: integer, description: Calls whose delivery to the webhook has failed }
         job_errors: { type: object, additionalProperties: { type: string } }
@@ -494,6 +531,8 @@ components:
               refusals_per_s: { type: number }
               gateway_refusals_per_s: { type: number, description: A carrier may retry such a call on another gateway }
               refusal_count: { type: integer, description: The callers refused since the previous sample }
+              failure_count: { type: integer, description: The calls that failed since the previous sample }
+              shed_count: { type: integer, description: The calls shed since the previous sample }
               takeovers_per_s: { type: number }
         nodes:
           type: array

@@ -78,6 +78,14 @@ def test_time_range_is_the_same_in_every_zone(page: Page, console: Console) -> N
     expect(page.locator("main .notice")).to_have_text("From must not be later than Until.")
 
 
+def test_call_is_found_by_its_id(page: Page, console: Console) -> None:
+    call_id = console.find_calls(PAID_CALLER)[0]["id"]
+    search_calls(page, **{"Call id": f" {call_id} "})
+    expect(page.locator("td a")).to_have_attribute("href", f"#/calls/{call_id}")
+    search_calls(page, **{"Call id": "f" * 32})
+    expect(page.locator("main")).to_contain_text("No calls match.")
+
+
 def test_search_while_offline_keeps_the_form(page: Page) -> None:
     search_calls(page)
     page.context.set_offline(True)
@@ -126,6 +134,16 @@ def test_evidence_is_exported_as_named_files(page: Page, console: Console) -> No
             page.get_by_role("button", name=f"Export {label}").click()
         assert download.value.suggested_filename == f"call-{call['id']}.{extension}"
         assert download.value.path().read_bytes().startswith(prefix)
+
+
+def test_overview_and_status_name_the_resource_that_sets_the_limit(
+    page: Page, console: Console
+) -> None:
+    resources = page.locator(".resources")
+    expect(resources.locator("tr", has_text="sets the limit")).to_contain_text("Rating")
+    expect(resources).to_contain_text("would fit after the loss of a zone")
+    save_screenshot(page, "resources")
+    assert "The limit is set by rating." in console.run_command("cluster", "status")
 
 
 def test_overview_lists_nodes_by_zone(page: Page, console: Console) -> None:

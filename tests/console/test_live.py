@@ -85,6 +85,8 @@ def test_many_parked_actions_are_paged_and_a_rejection_shows_its_reason(
     console.generate_calls("--calls=60", "--parked-interval=1")
     page.get_by_role("button", name="Sign out").click()
     sign_in(page, console.add_operator("approver-1", "approver"))
+    expect(page.get_by_role("link", name="60 parked")).to_be_visible()
+    assert "read" not in console.send_request("accesses", console.token).read().decode()
     page.get_by_role("link", name="Parked actions").click()
     cards = page.locator(".card", has_text="Request")
     expect(cards).to_have_count(50)
@@ -97,6 +99,7 @@ def test_many_parked_actions_are_paged_and_a_rejection_shows_its_reason(
     cards.first.get_by_label("I have listened").check()
     cards.first.get_by_role("button", name="Execute").click()
     expect(cards.first).to_contain_text("it may have been applied")
+    expect(cards.first.locator(".notice").first).to_contain_text("gave no outcome")
     action = json.load(console.send_request("actions?limit=60", console.token))["actions"][-1]
     action.update(state="rejected", result='{"error": "the offer has expired"}')
     page.route("**/resolution", lambda route: route.fulfill(json=action), times=1)
@@ -182,6 +185,8 @@ def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
 
     slow_reply = page.locator(".replies tr").nth(1).locator("td")
     expect(slow_reply).to_contain_text([re.compile(r"^\d{4} ms$"), "Wait", "seemed unfinished"])
+    answer_cells = page.locator(".replies tr td:nth-last-child(2) .badge")
+    expect(answer_cells.first).to_contain_text(" ms")
     for stage in ["asr", "turn_detector", "wait"]:
         expect(page.locator(f".bar.{stage}").first).to_be_visible()
     save_screenshot(page, "live")
@@ -192,6 +197,21 @@ def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
     action = json.load(console.send_request(f"actions/{action['id']}/resolution", token, decision))
     assert [entry["operator"] for entry in action["audit"]] == ["approver-1"] * 2
     assert "[masked]" not in json.dumps(action)
+
+
+def test_audio_loaded_during_a_call_is_extended_after_its_end(page: Page, console: Console) -> None:
+    script = build_script(CALLER, "48219 30775.", "My kitchen flooded.")
+    with console.start_call("short", script) as caller:
+        wait_until(lambda: console.find_calls(CALLER))
+        open_call(page, CALLER)
+        page.get_by_role("button", name="Listen", exact=True).click()
+        audio = page.locator("audio")
+        wait_until(lambda: audio.evaluate("audio => audio.duration > 0 && (audio.pause(), true)"))
+        assert caller.wait(120) == 0
+    expect(page.locator("h1 .badge")).not_to_have_text("live")
+    loaded_seconds = audio.evaluate("audio => audio.duration")
+    audio.evaluate("audio => { audio.currentTime = audio.duration - 0.1; audio.play(); }")
+    wait_until(lambda: audio.evaluate("audio => audio.duration || 0") > loaded_seconds + 5)
 
 
 def test_timeline_shows_a_guess_that_a_revision_cancelled(page: Page, console: Console) -> None:

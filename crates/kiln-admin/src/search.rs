@@ -28,6 +28,8 @@ pub(crate) type LiveCallCache = Mutex<Option<(Arc<LiveCalls>, Instant)>>;
 /// A search. A call matches if it meets every condition that is set.
 #[derive(Clone, Debug)]
 pub struct CallQuery {
+    /// The call's id.
+    pub id: Option<CallId>,
     /// The caller's number, in national or international format.
     pub caller: Option<String>,
     /// Label values, such as `policy` and `claim`. Case and visual separators are ignored.
@@ -45,6 +47,7 @@ pub struct CallQuery {
 impl Default for CallQuery {
     fn default() -> Self {
         Self {
+            id: None,
             caller: None,
             labels: Vec::new(),
             since: None,
@@ -186,11 +189,12 @@ impl Admin {
             .collect();
         let start = build_id_bound(query.since.map_or(0, to_unix_ms));
         let end = build_id_bound(query.until.map_or(u64::MAX, to_unix_ms));
-        let mut list = self.find_calls(
-            &terms,
-            start..query.before.map_or(end, |before| before.min(end)),
-            query.limit,
-        )?;
+        let mut ids = start..query.before.map_or(end, |before| before.min(end));
+        if let Some(id) = query.id {
+            let next_id = CallId::from_u128(id.to_u128().saturating_add(1));
+            ids = id.max(ids.start)..next_id.min(ids.end);
+        }
+        let mut list = self.find_calls(&terms, ids, query.limit)?;
         if let Some(country_code) = national.and_then(|number| number.country_code) {
             list.calls.retain(|call| {
                 (NationalNumber::parse(&call.caller).and_then(|number| number.country_code))

@@ -9,6 +9,7 @@ import {
   createField,
   createHeardText,
   createMutedText,
+  createNotice,
   createOmissionNotices,
   formatName,
   formatOffset,
@@ -18,6 +19,8 @@ import { createPlayer } from "./player.js";
 
 const OPERATOR_KEY = "kiln-operator";
 const BATCH_SIZE = 100;
+const UNKNOWN_OUTCOME_NOTICE =
+  "The external system gave no outcome, so the action may have been applied. Execute it again to find out; it cannot take effect twice.";
 const VERDICTS = {
   unanswered: "The caller did not answer the last request.",
   refused: "The caller refused.",
@@ -120,10 +123,12 @@ export function createActionCard(action, options = {}) {
       ],
     ]),
   ];
-  const replaceCard = (resolved) => card.replaceWith(createActionCard(resolved, options));
+  const replaceCard = (resolved, notice) =>
+    card.replaceWith(createActionCard(resolved, { ...options, notice }));
   const card = createCard(
     [action.tool, createBadge(action.state)],
     createDescriptionList(rows),
+    options.notice && createNotice(options.notice),
     isParked && hasRole("approver") && createResolutionForm(action, replaceCard),
   );
   return card;
@@ -200,6 +205,7 @@ function createOperatorForm(controls, submitDecision) {
     const body = { operator: elements.operator?.value ?? "", note: elements.note.value };
     sessionStorage.setItem(OPERATOR_KEY, body.operator);
     fields.disabled = true;
+    Object.assign(message, { textContent: "Waiting for the result…", hidden: false });
     const text = await submitDecision(body, elements, event.submitter.value).catch(
       (error) => error.message,
     );
@@ -230,15 +236,14 @@ function createResolutionForm(action, onResolved) {
     const call = formatFields(JSON.stringify({ caller: action.caller, ...action.labels }));
     const request = formatFields(action.arguments);
     if (!confirm(`Really ${decision} ${action.tool}?\n${request}\n${call}`)) return;
-    onResolved(
-      await fetchJson(`actions/${action.id}/resolution`, {
-        ...body,
-        decision,
-        has_reviewed_audio: reviewed?.checked,
-        reviewed_call_ids: calls.value.split(/[\s,;]+/).filter(Boolean),
-        is_verified_unapplied: verified?.checked,
-      }),
-    );
+    const resolved = await fetchJson(`actions/${action.id}/resolution`, {
+      ...body,
+      decision,
+      has_reviewed_audio: reviewed?.checked,
+      reviewed_call_ids: calls.value.split(/[\s,;]+/).filter(Boolean),
+      is_verified_unapplied: verified?.checked,
+    });
+    onResolved(resolved, resolved.state === "parked" && UNKNOWN_OUTCOME_NOTICE);
   });
 }
 

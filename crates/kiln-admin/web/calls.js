@@ -18,6 +18,7 @@ const FILTERS = [
   ["Caller", "caller", "search"],
   ["Policy", "label.policy", "search"],
   ["Claim", "label.claim", "search"],
+  ["Call id", "id", "search"],
   ["From", "since", "datetime-local"],
   ["Until", "until", "datetime-local"],
 ];

@@ -7,6 +7,7 @@ import {
   createElement,
   createMutedText,
   createNotice,
+  createTable,
   formatName,
   formatNumber,
   updateChildren,
@@ -14,36 +15,49 @@ import {
 import { LATENCY_TARGET_MS } from "./replies.js";
 
 const ZONES = [0, 1, 2];
+const RESOURCE_NAMES = {
+  rating: "Rating",
+  controller_cpu: "Controller CPU",
+  gateway_cpu: "Gateway CPU",
+  worker_cpu: "Worker CPU",
+  log: "Log",
+  asr: "Recognition",
+  turn_detector: "Turn detection",
+  reasoning: "Reasoning",
+  tts: "Synthesis",
+  tool: "Claims system",
+};
 /** The server answers from memory, so a longer delay means that it has stopped. */
 const REQUEST_TIMEOUT_MS = 4000;
 const MAX_SAMPLE_AGE_MS = 10_000;
 
 export async function renderOverview({ startPolling }) {
-  const [warnings, tiles, zones] = ["stack warnings", "tiles", "zones"].map((name) =>
-    createElement("div", { class: name }),
+  const [warnings, tiles, resources, zones] = ["stack warnings", "tiles", "resources", "zones"].map(
+    (name) => createElement("div", { class: name }),
   );
   const parkedLink = createElement("a", { href: "#/actions" });
   startPolling(2000, async () => {
     const overview = await fetchJson("overview", undefined, REQUEST_TIMEOUT_MS);
     updateChildren(warnings, listWarnings(overview), createNotice);
     tiles.replaceChildren(...createTiles(overview));
+    resources.replaceChildren(createResourceCard(overview));
     zones.replaceChildren(...ZONES.map((zone) => createZone(overview, zone)));
     if (overview.sample_age_ms > MAX_SAMPLE_AGE_MS) {
       throw new Error(`The last sample is ${Math.round(overview.sample_age_ms / 1000)} s old.`);
     }
   });
   startPolling(30_000, async () => {
-    const list = await fetchJson("actions?limit=99");
-    const isPartial = list.is_truncated || list.unavailable_log_groups.length > 0;
-    parkedLink.className = list.actions.length > 0 ? "badge warning" : "badge";
-    parkedLink.textContent = `${list.actions.length}${isPartial ? "+" : ""} parked`;
+    const { count, is_partial: isPartial } = await fetchJson("actions/count");
+    parkedLink.className = count > 0 ? "badge warning" : "badge";
+    parkedLink.textContent = `${count}${isPartial ? "+" : ""} parked`;
   });
-  return [createElement("h1", {}, "Overview", parkedLink), warnings, tiles, zones];
+  return [createElement("h1", {}, "Overview", parkedLink), warnings, tiles, resources, zones];
 }
 
 function listWarnings(overview) {
   const { call_capacity: capacity, ready_call_capacity: readyCapacity } = overview;
   const latest = overview.history.at(-1) ?? {};
+  const [bottleneck] = overview.capacity.resources;
   const refusalRate = latest.refusals_per_s || latest.gateway_refusals_per_s;
   return [
     latest.latency_p90_ms > LATENCY_TARGET_MS &&
@@ -51,7 +65,10 @@ function listWarnings(overview) {
     latest.fillers_per_s > latest.turns_per_s && "Callers hear more fillers than replies.",
     latest.active_calls > capacity && `Active calls exceed the rated capacity of ${capacity}.`,
     refusalRate > 0 && "New calls are being refused.",
-    overview.call_limit < capacity && `Capacity is below the rated ${capacity} calls.`,
+    latest.shed_count > 0 && "The newest calls are being shed.",
+    latest.failure_count > 0 && "Calls are failing.",
+    bottleneck?.limit < capacity &&
+      `${formatResource(bottleneck.name)} limits the cluster to ${bottleneck.limit} of its rated ${capacity} calls.`,
     readyCapacity < capacity &&
       `The ready controllers are rated for ${readyCapacity} of ${capacity} calls. Further calls use their reserve.`,
     overview.undelivered_call_count > 0 &&
@@ -145,6 +162,42 @@ function createChart(title, history, field, limit) {
     createScale(
       "times",
       [history[0], history.at(-1)].map(({ at }) => new Date(at).toLocaleTimeString()),
+    ),
+  );
+}
+
+function formatResource(name) {
+  return RESOURCE_NAMES[name] ?? name;
+}
+
+function createResourceCard({ capacity, history }) {
+  const sumSamples = (field) => formatNumber(history.reduce((sum, sample) => sum + sample[field], 0));
+  const shortages = capacity.short_without_zone.map(formatResource).join(", ");
+  const columns = {
+    Resource: ({ name }) => formatResource(name),
+    Used: ({ utilization }) => [
+      createElement("progress", { value: utilization }),
+      ` ${Math.round(100 * utilization)}%`,
+    ],
+    "Call limit": (room) => [
+      formatNumber(room.limit),
+      " ",
+      room === capacity.resources[0] && createElement("span", { class: "badge" }, "sets the limit"),
+    ],
+    "Without a zone": (room) => formatNumber(room.limit_without_zone),
+  };
+  return createCard(
+    "Resources",
+    createTable(columns, capacity.resources, "No controller is ready."),
+    createElement(
+      "p",
+      {},
+      shortages
+        ? `After the loss of a zone, the load would exceed the limit of: ${shortages}.`
+        : capacity.resources.length > 0 && "The load would fit after the loss of a zone.",
+    ),
+    createMutedText(
+      `${formatNumber(capacity.waiting_calls)} calls waiting. In the last five minutes: ${sumSamples("failure_count")} failed, ${sumSamples("shed_count")} shed.`,
     ),
   );
 }

@@ -3,6 +3,7 @@
 import { createElement, createTable, formatOffset } from "./dom.js";
 
 export const LATENCY_TARGET_MS = 700;
+const SLOW_ANSWER_MS = 3000;
 const STAGE_NAMES = {
   asr: "Recognition",
   turn_detector: "Detector",
@@ -10,6 +11,7 @@ const STAGE_NAMES = {
   reasoning: "Reasoning",
   tts: "Synthesis",
   noise: "Noise",
+  log: "Log",
   delivery: "Delivery",
 };
 const WAIT_REASONS = {
@@ -27,6 +29,11 @@ export function describeWait({ wait_reason: reason, confidence }) {
   return reason && `${WAIT_REASONS[reason]}; ${Math.round(100 * confidence)}% likely finished`;
 }
 
+function createLatencyBadge(latencyMs, limitMs) {
+  const tone = latencyMs > limitMs ? "warning" : "good";
+  return createElement("span", { class: `badge ${tone}` }, `${latencyMs} ms`);
+}
+
 export function createReplyTable(replies) {
   const sumStage = (reply, name) =>
     reply.stages
@@ -38,14 +45,11 @@ export function createReplyTable(replies) {
   ]);
   const columns = {
     Turn: (reply) => `${reply.turn} at ${formatOffset(reply.start_ms)}`,
-    Latency: ({ latency_ms: latency }) =>
-      createElement(
-        "span",
-        { class: `badge ${latency > LATENCY_TARGET_MS ? "warning" : "good"}` },
-        `${latency} ms`,
-      ),
+    Latency: (reply) => createLatencyBadge(reply.latency_ms, LATENCY_TARGET_MS),
     Cause: (reply) => STAGE_NAMES[reply.cause],
     ...Object.fromEntries(stageColumns),
+    "Tool's result": ({ answer_ms: answerMs }) =>
+      answerMs === null ? "–" : createLatencyBadge(answerMs, SLOW_ANSWER_MS),
     "Reason for the wait": describeWait,
   };
   return createTable(columns, replies, "No replies.");

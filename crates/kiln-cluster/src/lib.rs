@@ -1,5 +1,6 @@
 //! The cluster file, and starting and watching the processes that it describes.
 
+mod capacity;
 mod cluster;
 mod config;
 mod interrupt;
@@ -13,6 +14,7 @@ mod supervisor_lock;
 mod topology;
 mod usage;
 
+pub use capacity::{Capacity, ResourceRoom, count_failed_calls, count_shed_calls};
 pub use cluster::{Cluster, ClusterStatus};
 pub use config::{AgentSection, ClusterConfig, ModelKind, Override, SharedSettings};
 pub use layout::{LocalOptions, plan_local_cluster};

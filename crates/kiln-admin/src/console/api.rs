@@ -21,6 +21,7 @@ use crate::masking::mask_call;
 use crate::{AccessKind, ActionQuery, Batch, CallQuery, Error, Resolution, Role};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
+const MAX_COUNTED_ACTIONS: u32 = 99;
 
 type Shared = State<Arc<Console>>;
 type Parameters = Query<Vec<(String, String)>>;
@@ -38,6 +39,7 @@ pub(super) fn build_router(console: Arc<Console>) -> Router {
             get(export_call),
         ),
         ("/actions", Role::Viewer, get(list_actions)),
+        ("/actions/count", Role::Viewer, get(count_actions)),
         ("/actions/batch", Role::Approver, post(execute_batch)),
         (
             "/actions/{id}/resolution",
@@ -104,6 +106,7 @@ async fn search_calls(
         for (name, value) in parameters {
             match (name.as_str(), name.strip_prefix("label.")) {
                 (_, Some(key)) => query.labels.push((key.to_owned(), value)),
+                ("id", _) => query.id = Some(parse_parameter(&name, &value)?),
                 ("caller", _) => query.caller = Some(value),
                 ("since", _) => query.since = Some(parse_parameter(&name, &value)?),
                 ("until", _) => query.until = Some(parse_parameter(&name, &value)?),
@@ -219,6 +222,21 @@ async fn list_actions(
         let mut response = json!(list);
         response["actions"] = actions.into_iter().collect::<Result<_, _>>()?;
         Ok(Json(response))
+    })
+    .await
+}
+
+/// Discloses nothing of a call, so it is not logged as a read.
+async fn count_actions(console: Shared) -> Response {
+    run_blocking(console, |console| {
+        let list = console.admin.list_parked_actions(&ActionQuery {
+            limit: MAX_COUNTED_ACTIONS,
+            ..Default::default()
+        })?;
+        let is_partial = list.is_truncated || !list.unavailable_log_groups.is_empty();
+        Ok(Json(
+            json!({ "count": list.actions.len(), "is_partial": is_partial }),
+        ))
     })
     .await
 }

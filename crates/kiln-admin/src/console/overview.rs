@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use kiln_cluster::{ClusterStatus, NodeKind, NodeSpec};
+use kiln_cluster::{
+    Capacity, ClusterStatus, NodeKind, NodeSpec, count_failed_calls, count_shed_calls,
+};
 use kiln_protocol::node::{Histogram, NodeStatus, Problem, Role, Stage};
 use serde::Serialize;
 
@@ -21,6 +23,7 @@ pub(super) struct Overview {
     ready_call_capacity: u32,
     /// The most calls that the controllers would admit now, their reserve for failures included.
     call_limit: u32,
+    capacity: Capacity,
     problems: Vec<Problem>,
     /// Calls whose delivery to the webhook has failed.
     pub undelivered_call_count: u32,
@@ -47,6 +50,9 @@ struct Sample {
     takeovers_per_s: f64,
     /// The callers refused since the previous sample.
     refusal_count: u64,
+    /// The same for calls that failed, and that were shed.
+    failure_count: u64,
+    shed_count: u64,
 }
 
 #[derive(Serialize)]
@@ -91,6 +97,7 @@ impl Overview {
             .map(|node| summarize_node(node, &status))
             .collect();
         self.pools = summarize_pools(nodes, &status);
+        self.capacity = Capacity::from_status(nodes, &status);
         self.problems = status.list_problems();
         let controller_count = nodes
             .iter()
@@ -111,13 +118,22 @@ impl Overview {
             (call_capacity as usize * limits.len() / controller_count.max(1)) as u32;
         let previous = self.window.back().map_or(&status, |(_, previous)| previous);
         let refusal_count = sum_increase(previous, &status, Role::Controller, |status| {
-            status.counters.get("calls_refused")
+            status.counters.get("calls_refused").copied()
         });
+        let [failure_count, shed_count] =
+            [count_failed_calls, count_shed_calls].map(|count_calls| {
+                let increases = [Role::Controller, Role::Gateway].map(|role| {
+                    sum_increase(previous, &status, role, |status| Some(count_calls(status)))
+                });
+                increases.iter().sum()
+            });
         self.window.push_back((now, status));
         let (start, earlier) = &self.window[0];
         let sample = build_sample(earlier, &self.window[self.window.len() - 1].1, now - *start);
         self.history.push_back(Sample {
             refusal_count,
+            failure_count,
+            shed_count,
             ..sample
         });
         self.window
@@ -177,9 +193,9 @@ fn sum_increase(
     earlier: &ClusterStatus,
     current: &ClusterStatus,
     role: Role,
-    find_total: impl Fn(&NodeStatus) -> Option<&u64>,
+    find_total: impl Fn(&NodeStatus) -> Option<u64>,
 ) -> u64 {
-    let read_total = |status: &NodeStatus| find_total(status).copied().unwrap_or(0);
+    let read_total = |status: &NodeStatus| find_total(status).unwrap_or(0);
     iter_members(current, role)
         .filter_map(|after| Some((earlier.members.get(&after.member.name)?, after)))
         .filter(|(before, after)| before.process_id == after.process_id)
@@ -204,14 +220,21 @@ fn count_aborts(earlier: &ClusterStatus, current: &ClusterStatus) -> u64 {
 
 fn build_sample(earlier: &ClusterStatus, current: &ClusterStatus, elapsed: Duration) -> Sample {
     let compute_role_rate = |role, name: &str| {
-        sum_increase(earlier, current, role, |status| status.counters.get(name)) as f64
+        sum_increase(earlier, current, role, |status| {
+            status.counters.get(name).copied()
+        }) as f64
             / elapsed.as_secs_f64().max(f64::EPSILON)
     };
     let compute_rate = |name| compute_role_rate(Role::Controller, name);
     let latency_counts: Vec<f64> = (0..=Histogram::BOUNDS_MS.len())
         .map(|bucket| {
             sum_increase(earlier, current, Role::Controller, |status| {
-                status.histograms.get("reply_latency")?.counts.get(bucket)
+                status
+                    .histograms
+                    .get("reply_latency")?
+                    .counts
+                    .get(bucket)
+                    .copied()
             }) as f64
         })
         .collect();
@@ -231,6 +254,8 @@ fn build_sample(earlier: &ClusterStatus, current: &ClusterStatus, elapsed: Durat
         gateway_refusals_per_s: compute_role_rate(Role::Gateway, "carrier_calls_refused"),
         takeovers_per_s: compute_rate("takeovers"),
         refusal_count: 0,
+        failure_count: 0,
+        shed_count: 0,
     }
 }
 

@@ -15,6 +15,8 @@ pub struct Reply {
     pub start_ms: u64,
     /// The time until playout began. A filler does not count.
     pub latency_ms: u64,
+    /// The time until the reply to a tool's result began, if the turn had one.
+    pub answer_ms: Option<u64>,
     /// The longest of `stages`.
     pub cause: &'static str,
     /// What ran in that time. The stages overlap.
@@ -50,20 +52,24 @@ fn build_reply(
     playback: &Playback,
 ) -> Option<Reply> {
     let (commit_frame, timing, wait) = (records[index].frame_count, step.timing?, step.wait);
-    let (sent_frame, played_frame) =
+    let find_segment = |is_result: bool| {
         records[index..]
             .iter()
             .find_map(|record| match record.kind.as_ref()? {
                 Kind::SegmentStarted(segment)
-                    if (segment.turn, segment.step) == (Some(step.turn), Some(0)) =>
+                    if segment.turn == Some(step.turn) && (segment.step > Some(0)) == is_result =>
                 {
                     Some((
+                        segment,
                         record.frame_count,
                         *playback.get_played_frames(segment).first()?,
                     ))
                 }
                 _ => None,
-            })?;
+            })
+    };
+    let (segment, sent_frame, played_frame) = find_segment(false)?;
+    let audio_frame = sent_frame.saturating_sub(segment.waited_frame_count());
     let sounds = records
         .iter()
         .filter_map(|record| match record.kind.as_ref()? {
@@ -97,7 +103,7 @@ fn build_reply(
         (
             "tts",
             timing.tts_started_frame.unwrap_or(commit_frame),
-            timing.first_audio_frame.or(Some(sent_frame)),
+            timing.first_audio_frame.or(Some(audio_frame)),
         ),
     ];
     let later_sounds = sounds.filter(|(sound, _)| {
@@ -106,11 +112,10 @@ fn build_reply(
     spans.extend(
         later_sounds.map(|(sound, final_frame)| ("noise", sound.first_frame, Some(final_frame))),
     );
-    let ready_frame = spans
-        .iter()
-        .filter_map(|span| span.2)
-        .fold(commit_frame, u32::max);
-    spans.push(("delivery", ready_frame, Some(played_frame)));
+    // With every stage finished, only the durability of the turn and its text holds the audio back.
+    let ready_frame = (spans.iter().filter_map(|span| span.2)).fold(start_frame, u32::max);
+    spans.push(("log", ready_frame, Some(sent_frame)));
+    spans.push(("delivery", ready_frame.max(sent_frame), Some(played_frame)));
     let build_span = |(stage, start, end): (_, u32, Option<u32>)| {
         let [start_ms, end_ms] = [start, end?.max(start)]
             .map(|frame| to_milliseconds(frame.clamp(start_frame, played_frame)));
@@ -125,6 +130,8 @@ fn build_reply(
         turn: step.turn,
         start_ms: to_milliseconds(start_frame),
         latency_ms: to_milliseconds(played_frame - start_frame),
+        answer_ms: find_segment(true)
+            .map(|(.., frame)| to_milliseconds(frame.saturating_sub(start_frame))),
         cause: stages
             .iter()
             .max_by_key(|span| span.end_ms - span.start_ms)?
@@ -133,4 +140,78 @@ fn build_reply(
         wait_reason: wait.map(|wait| format_enum_name(wait.reason().as_str_name())),
         confidence: wait.map(|wait| wait.confidence),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_protocol::Epoch;
+    use kiln_protocol::frame::CallerFrame;
+    use kiln_protocol::record::{AttemptTiming, SegmentStarted, UtteranceFinalized, Word};
+    use zerocopy::FromZeros;
+
+    use super::*;
+
+    /// The caller ends at frame 10. The reply is sent at frame 200, and a tool's result at frame 400.
+    fn build_slow_reply(waited_frame_count: u32) -> Reply {
+        let epoch = Epoch::new(1, 0);
+        let sound = UtteranceFinalized {
+            words: vec![Word {
+                end_frame: 10,
+                ..Default::default()
+            }],
+            ..Default::default()
+        };
+        let timing = AttemptTiming {
+            started_frame: 15,
+            reply_finished_frame: Some(22),
+            tts_started_frame: Some(22),
+            ..Default::default()
+        };
+        let step = StepCommitted {
+            timing: Some(timing),
+            ..Default::default()
+        };
+        let build_segment = |step| {
+            Kind::SegmentStarted(SegmentStarted {
+                epoch,
+                first_frame_index: step,
+                word_frame_counts: vec![1],
+                turn: Some(0),
+                step: Some(step),
+                waited_frame_count: Some(waited_frame_count),
+                ..Default::default()
+            })
+        };
+        let kinds = [
+            (24, Kind::UtteranceFinalized(sound)),
+            (25, Kind::StepCommitted(step)),
+            (200, build_segment(0)),
+            (400, build_segment(1)),
+        ];
+        let records = kinds.map(|(frame_count, kind)| Record {
+            frame_count,
+            kind: Some(kind),
+            ..Default::default()
+        });
+        let frames = Vec::from_iter((0..500).map(|index| CallerFrame {
+            played_epoch: epoch,
+            played_frame_count: u32::from(index > 200) + u32::from(index > 400),
+            ..CallerFrame::new_zeroed()
+        }));
+        list_replies(&records, &Playback::new(&frames)).remove(0)
+    }
+
+    #[test]
+    fn audio_that_waited_is_attributed_to_the_log() {
+        assert_eq!(
+            [0, 170].map(|count| build_slow_reply(count).cause),
+            ["tts", "log"]
+        );
+    }
+
+    #[test]
+    fn result_of_a_tool_has_its_own_latency() {
+        let reply = build_slow_reply(0);
+        assert_eq!((reply.latency_ms, reply.answer_ms), (3800, Some(7800)));
+    }
 }

@@ -33,7 +33,7 @@ pub struct Attempt {
 /// Work in one stage.
 #[derive(Clone, Debug, Serialize)]
 pub struct StageSpan {
-    /// `reasoning` or `tts`. A reply also has `asr`, `turn_detector`, `wait`, `noise` and `delivery`.
+    /// `reasoning` or `tts`. A reply also has `asr`, `turn_detector`, `wait`, `noise`, `log` and `delivery`.
     pub stage: &'static str,
     /// When the request was sent.
     pub start_ms: u64,

@@ -26,6 +26,8 @@ pub(crate) struct Clip {
     /// The step whose reply this is part of; `None` for a fixed prompt.
     pub step_id: Option<StepId>,
     pub first_word_index: u32,
+    /// When the first chunk arrived.
+    pub first_audio_at: Option<Timestamp>,
     /// `None` once all audio has arrived.
     synthesis: Option<Box<Synthesis>>,
     pub text: String,
@@ -63,6 +65,7 @@ impl Clip {
         Self {
             audio,
             start_index: None,
+            first_audio_at: None,
             step_id: None,
             first_word_index: 0,
             synthesis: None,
@@ -75,6 +78,7 @@ impl Clip {
         Self {
             audio: ClipAudio::Owned(Vec::new()),
             start_index: None,
+            first_audio_at: None,
             step_id: Some(step_id),
             first_word_index: body.first_word_index,
             text: body.text.clone(),
@@ -183,6 +187,7 @@ impl Clip {
         else {
             return Ok(());
         };
+        self.first_audio_at.get_or_insert(context.now);
         if !chunk.word_frame_counts.is_empty() {
             if self.start_index.is_none() {
                 audio.clear();

@@ -261,6 +261,8 @@ impl Playout {
             step: clip.step_id.map(|id| id.step),
             first_word_index: clip.step_id.map(|_| clip.first_word_index),
             queued_frame_count: (queued_count > 0).then_some(queued_count),
+            waited_frame_count: (clip.first_audio_at.filter(|_| clip.first_word_index == 0))
+                .map(|time| (now - time).div_duration_f64(FRAME_DURATION) as u32),
         })
     }
 

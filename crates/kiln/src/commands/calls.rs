@@ -169,6 +169,7 @@ fn list_calls(admin: &Admin, arguments: ListArguments) -> Result<ExitCode> {
         .filter_map(|(key, value)| Some((key.to_owned(), value?)));
     let labels = shortcuts.chain(labels).collect();
     let list = admin.search_calls(&CallQuery {
+        id: None,
         caller,
         labels,
         since,

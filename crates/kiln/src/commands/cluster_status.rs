@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use kiln_cluster::{Cluster, NodeKind, Port};
+use kiln_cluster::{
+    Capacity, Cluster, ClusterStatus, NodeKind, Port, count_failed_calls, count_shed_calls,
+};
 use kiln_protocol::node::{Role, Stage};
 
 pub(super) fn print_status(
@@ -18,10 +20,11 @@ pub(super) fn print_status(
         .collect();
     let is_ready = nodes.iter().all(|(_, is_ready)| *is_ready);
     let problems = status.list_problems();
+    let capacity = Capacity::from_status(&cluster.nodes, &status);
     if as_json {
         println!(
             "{:#}",
-            serde_json::json!({ "is_ready": is_ready, "members": status.members, "failures": status.failures, "problems": problems })
+            serde_json::json!({ "is_ready": is_ready, "members": status.members, "failures": status.failures, "problems": problems, "capacity": capacity })
         );
     } else {
         println!("{:<26} {:<5} {:<22} STATE", "NODE", "ZONE", "ADDRESS");
@@ -53,6 +56,7 @@ pub(super) fn print_status(
                 workers.count()
             );
         }
+        print_capacity(&capacity, &status);
         for (name, reason) in &status.failures {
             println!("{name} is unreachable: {reason}");
         }
@@ -65,6 +69,41 @@ pub(super) fn print_status(
     } else {
         ExitCode::FAILURE
     })
+}
+
+fn print_capacity(capacity: &Capacity, status: &ClusterStatus) {
+    let Some(bottleneck) = capacity.get_bottleneck() else {
+        return;
+    };
+    let format_limit = |limit: Option<u32>| limit.map_or("-".to_owned(), |limit| limit.to_string());
+    println!(
+        "\n{:<26} {:>6} {:>10} {:>15}",
+        "RESOURCE", "USED", "CALL LIMIT", "WITHOUT A ZONE"
+    );
+    for room in &capacity.resources {
+        println!(
+            "{:<26} {:>5.0}% {:>10} {:>15}",
+            room.name,
+            100.0 * room.utilization,
+            format_limit(room.limit),
+            format_limit(room.limit_without_zone)
+        );
+    }
+    println!(
+        "Calls: {} active, {} waiting. Since the nodes started: {} failed, {} shed.",
+        capacity.active_calls,
+        capacity.waiting_calls,
+        status.members.values().map(count_failed_calls).sum::<u64>(),
+        status.members.values().map(count_shed_calls).sum::<u64>(),
+    );
+    println!("The limit is set by {}.", bottleneck.name);
+    match &capacity.short_without_zone[..] {
+        [] => println!("The load would fit after the loss of a zone."),
+        names => println!(
+            "After the loss of a zone, the load would exceed the limit of {}.",
+            names.join(", ")
+        ),
+    }
 }
 
 pub(super) fn print_endpoints(cluster: &Cluster) {
