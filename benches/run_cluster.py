@@ -19,7 +19,9 @@ runs the stand-in claims system, which behaves as in `peak`.
 """
 
 import argparse
+import contextlib
 import gzip
+import itertools
 import json
 import lzma
 import math
@@ -45,6 +47,7 @@ CLAIMS = tomllib.loads((ROOT / "workloads/peak.toml").read_text())["claims"]
 STORE_ENVIRONMENT = {"AWS_ALLOW_HTTP": "true", "NO_PROXY": "*"}
 # The cluster must be ready this long before --start-at, when the generators connect to it.
 PREPARATION_S = 15
+STATUS_INTERVAL_S = 5
 MAX_OUTPUT_BYTES = 250_000
 MAX_LOG_BYTES = 200_000
 # The histories that `kiln bench --dump` writes of calls without a violation or a drop.
@@ -173,6 +176,25 @@ def start_generator(options: argparse.Namespace) -> subprocess.Popen[bytes]:
     return start_bench(options, "generator", shard, dump, "--delete-audio")
 
 
+def sample_statuses(options: argparse.Namespace, monitor: subprocess.Popen[bytes]) -> None:
+    """Saves the nodes' gauges and counters while `monitor` runs. The stores take turns."""
+    samples, path = {}, options.output / "sample.txt"
+    first_s = STATUS_INTERVAL_S * (options.stores.index(options.host) + 1)
+    for elapsed_s in itertools.count(first_s, STATUS_INTERVAL_S * len(options.stores)):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            monitor.wait(max(0, options.start_at + elapsed_s - time.time()))
+            break
+        start_kiln(options, path.stem, "cluster", "status", "--json").wait()
+        with contextlib.suppress(json.JSONDecodeError):
+            status = json.loads(path.read_text())
+            for member in status["members"].values():
+                for key in member.keys() - {"gauges", "counters"}:
+                    del member[key]
+            samples[f"{elapsed_s} s"] = json.dumps(status).encode()
+        path.unlink()
+    save_texts(options, "statuses.txt.xz", samples)
+
+
 def save_texts(options: argparse.Namespace, name: str, texts: dict[str, bytes]) -> None:
     """Writes as many of `texts` to `name` as fit in `MAX_OUTPUT_BYTES`, from the first on."""
     used_bytes = sum(path.stat().st_size for path in options.output.iterdir())
@@ -218,6 +240,8 @@ def run_host(options: argparse.Namespace) -> int:
         processes["generator"] = start_generator(options)
     if options.host == options.stores[0]:
         start_kiln(options, "status", "cluster", "status").wait()
+    if options.host in options.stores:
+        sample_statuses(options, processes["monitor"])
     exit_status = 0
     for name, process in processes.items():
         process.wait()
