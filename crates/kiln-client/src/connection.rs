@@ -51,6 +51,8 @@ pub(crate) struct Connection<Id> {
     pub is_ringing: bool,
     pub controller_id: u32,
     pub refused_callers: Vec<u32>,
+    pub waiting_moves: Vec<kiln_protocol::CallId>,
+    pub withdrawn_moves: Vec<kiln_protocol::CallId>,
     pub max_gateway_load: f32,
     pub allows_masked_tokens: bool,
     pub quorum_group_mask: u64,
@@ -90,6 +92,8 @@ impl<Id> Connection<Id> {
             is_ringing: false,
             controller_id: 0,
             refused_callers: Vec::new(),
+            waiting_moves: Vec::new(),
+            withdrawn_moves: Vec::new(),
             max_gateway_load: f32::INFINITY,
             allows_masked_tokens: false,
             quorum_group_mask: 0,
@@ -199,6 +203,7 @@ impl<Id> Connection<Id> {
             fence_confirmations: std::mem::take(&mut self.confirmations),
             report: self.report.take(),
             refused_callers: std::mem::take(&mut self.refused_callers),
+            waiting_moves: std::mem::take(&mut self.waiting_moves),
             ..Default::default()
         }
     }

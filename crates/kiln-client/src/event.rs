@@ -54,6 +54,8 @@ pub struct Invitation {
     pub is_duplicate_check: bool,
     /// The owner works but hears no carrier.
     pub is_carrier_unheard: bool,
+    /// Orders the requests to a carrier that limits them.
+    pub cause: kiln_protocol::ingest::MoveCause,
     pub(crate) connection_index: usize,
 }
 

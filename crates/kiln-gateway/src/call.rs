@@ -124,6 +124,8 @@ pub(crate) struct Call {
     sent_frame_count: u32,
     has_carrier_state: bool,
     has_copy: bool,
+    /// When this source last became the owner.
+    owned_since: Timestamp,
     /// The received frames after which a copy of the call at this gateway has bridged the move.
     handover_frame_count: Option<u32>,
     /// See `SourceState::is_speech_interrupted`.
@@ -167,6 +169,7 @@ impl Call {
             sent_frame_count: 0,
             has_carrier_state: false,
             has_copy: false,
+            owned_since: Timestamp::ZERO,
             handover_frame_count: None,
             is_speech_interrupted: false,
             unsaved_state_position: None,

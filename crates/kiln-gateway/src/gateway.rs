@@ -27,6 +27,7 @@ use crate::outbox::RtpWrite;
 use crate::pauses::PauseMeter;
 use crate::rtp::{RtpParameters, RtpSession};
 use crate::twilio::TwilioStream;
+use crate::waiting_moves::WaitingMoves;
 
 /// Calls whose state is prefetched together, so that their cache misses overlap.
 pub(crate) const PREFETCH_BATCH_SIZE: usize = 16;
@@ -60,6 +61,7 @@ pub struct Gateway {
     indexes_by_leg: FxHashMap<LegId, usize>,
     indexes_by_handle: Vec<usize>,
     invitations: InvitationQueue<Invitation>,
+    waiting_moves: WaitingMoves,
     removed_indexes: Vec<usize>,
     admission: Admission,
     carrier_silence: CarrierSilence,
@@ -100,6 +102,7 @@ impl Gateway {
             indexes_by_leg: FxHashMap::default(),
             indexes_by_handle: Vec::new(),
             invitations: InvitationQueue::new(),
+            waiting_moves: WaitingMoves::default(),
             removed_indexes: Vec::new(),
             admission: Admission::new(settings),
             carrier_silence: CarrierSilence::default(),
@@ -185,6 +188,9 @@ impl Gateway {
             (Command::Start(source, events), _) => self.start_call(now, leg_id, source, events),
             (Command::RecordProbe { is_answered }, _) => {
                 self.carrier_silence.record_probe(is_answered)
+            }
+            (Command::ReportMove(waiting_move), _) => {
+                self.waiting_moves.push(leg_id, *waiting_move)
             }
             (command, Some(index)) => self.update_call(index, |call, context| {
                 call.handle_command(now, context, command)
@@ -582,6 +588,10 @@ impl Gateway {
         self.is_evacuating &= report.is_slow;
         let client = &mut self.context.driver.client;
         client.set_gateway_report(report);
+        self.waiting_moves.report_moves(now, client, |leg_id| {
+            let call = &self.calls[*self.indexes_by_leg.get(&leg_id)?];
+            call.is_open().then_some(call.handle)
+        });
         self.isolation.update_state(now, client, self.zone);
         if client.get_best_link_state() >= LinkState::Suspect {
             self.context.last_outage_at = Some(now);
@@ -609,6 +619,9 @@ impl Gateway {
                 call.release_copy(now);
             } else if is_partitioned && !call.is_redundant() {
                 call.redirect_stream(now);
+            }
+            if report.hears_carrier == Some(true) {
+                call.report_slow_move(now, context);
             }
             call.report_continuity();
             call.report_confirmed_source();

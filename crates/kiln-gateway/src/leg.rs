@@ -7,15 +7,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use kiln_client::{CallCredentials, Invitation};
 use kiln_net::NodeHandle;
-use kiln_protocol::Timestamp;
 use kiln_protocol::node::{Member, Role};
 use kiln_protocol::record::CloseReason;
+use kiln_protocol::{CallId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::request_pacer::RequestPacer;
 use crate::rtp::{ConfirmedSource, PORT_OBSERVATION_PERIOD, RtpParameters};
 use crate::sip::SessionState;
 use crate::twilio::TwilioStream;
+use crate::waiting_moves::WaitingMove;
 
 const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const COMMAND_QUEUE_LENGTH: usize = 4096;
@@ -85,6 +87,8 @@ pub enum Command {
     /// Starts or changes the RTP session. The reply is the local port, or `None` if none is ready yet.
     ConfigureRtp(Box<RtpParameters>, oneshot::Sender<Option<u16>>),
     SaveState(Bytes),
+    /// Keeps a call open, and its move with this gateway, while a request waits for the carrier.
+    ReportMove(Box<WaitingMove>),
     /// A re-INVITE has its final response, of any status.
     CompleteReinvite,
     /// The reply is whether RTP or RTCP has arrived since that time.
@@ -222,6 +226,35 @@ impl MediaLink {
         _ = self.commands.send((leg_id, command)).await;
     }
 
+    /// Reports a move until the result is dropped. That completes if the controller withdraws the move.
+    pub async fn report_invited_move(&self, invitation: Invitation) -> oneshot::Receiver<()> {
+        let call_id = invitation.credentials.call_id;
+        self.report_move(LegId::MAX, call_id, Some(invitation))
+            .await
+    }
+
+    async fn report_move(
+        &self,
+        leg_id: LegId,
+        call_id: CallId,
+        invitation: Option<Invitation>,
+    ) -> oneshot::Receiver<()> {
+        let (withdrawal, receiver) = oneshot::channel();
+        let waiting_move = WaitingMove {
+            call_id,
+            invitation,
+            withdrawal,
+        };
+        (self.send_command(leg_id, Command::ReportMove(Box::new(waiting_move)))).await;
+        receiver
+    }
+
+    /// Creates the pacer for the requests to one carrier.
+    pub fn create_pacer(&self) -> RequestPacer {
+        let gateways = self.gateways.subscribe();
+        RequestPacer::new(move || gateways.borrow().len())
+    }
+
     pub fn is_draining(&self) -> bool {
         self.node.is_draining()
     }
@@ -312,6 +345,11 @@ impl Drop for Leg {
 impl Leg {
     pub async fn send_command(&self, command: Command) {
         self.link.send_command(self.id, command).await
+    }
+
+    /// Like [`MediaLink::report_invited_move`], for an owner that the carrier has yet to move to.
+    pub async fn report_move(&self, call_id: CallId) -> oneshot::Receiver<()> {
+        self.link.report_move(self.id, call_id, None).await
     }
 
     pub async fn next_event(&mut self) -> LegEvent {

@@ -22,6 +22,7 @@ mod outbox;
 mod pacing;
 mod pauses;
 mod refusals;
+mod request_pacer;
 mod rtp;
 mod settings;
 mod signalling;
@@ -29,6 +30,7 @@ mod sip;
 mod timeline;
 mod tls;
 mod twilio;
+mod waiting_moves;
 
 use kiln_net::Node;
 use kiln_protocol::Audio;
@@ -48,6 +50,7 @@ pub mod core {
     pub use crate::outbox::RtpWrite;
     pub use crate::rtp::{ConfirmedSource, Datagram, RtpParameters};
     pub use crate::twilio::TwilioStream;
+    pub use crate::waiting_moves::WaitingMove;
 }
 
 /// What the gateway says before it ends or transfers a call that no controller can continue.

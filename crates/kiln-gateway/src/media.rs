@@ -105,6 +105,11 @@ impl Media {
         }
     }
 
+    /// Returns whether the carrier has yet to accept this gateway's re-INVITE.
+    pub fn is_move_pending(&self) -> bool {
+        matches!(self, Self::Rtp(session, _) if session.is_move_pending())
+    }
+
     /// Returns whether the carrier has yet to report that it has played the last frame.
     pub fn is_playing(&self) -> bool {
         matches!(self, Self::Twilio(stream) if stream.is_playing())

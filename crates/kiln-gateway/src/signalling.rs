@@ -80,11 +80,8 @@ impl Signalling {
             (Some(CarrierState::TwilioStream { call_sid }), _, Some(failover))
                 if invitation.is_owner_silent =>
             {
-                self.runtime.spawn(async move {
-                    failover
-                        .redirect_call(&call_sid, &invitation.credentials)
-                        .await
-                });
+                self.runtime
+                    .spawn(async move { failover.redirect_call(&call_sid, invitation).await });
             }
             _ => {}
         }

@@ -3,6 +3,7 @@
 //! An input only updates state. [`MediaPaths::advance`] then compares the state with what should be
 //! logged and announced, so the order of inputs needs no special cases.
 
+mod deferral;
 mod lifetime;
 mod owner;
 mod roles;

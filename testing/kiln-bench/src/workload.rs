@@ -63,6 +63,8 @@ pub struct Workload {
     pub random_pauses: Vec<RandomPause>,
     /// The network between the carrier and the gateways.
     pub carrier_network: Option<CarrierNetwork>,
+    /// The carrier's limit on the requests that move calls.
+    pub carrier_limit: Option<CarrierLimit>,
     /// The nodes' clocks.
     pub clocks: Option<Clocks>,
 }
@@ -78,6 +80,16 @@ pub struct CarrierNetwork {
     pub uplink_spikes: Option<Interruptions>,
     /// Periods in which packets from the gateways are held.
     pub downlink_spikes: Option<Interruptions>,
+}
+
+/// The `[carrier_limit]` table.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CarrierLimit {
+    /// Re-INVITEs or requests to Twilio's API per second, as a multiple of the rated capacity.
+    pub request_fraction_per_s: f64,
+    /// How much unused rate a SIP carrier saves up.
+    pub burst_s: f64,
 }
 
 /// The `[clocks]` table.
@@ -314,6 +326,16 @@ impl Workload {
         }
         if let Some(network) = &self.carrier_network {
             network.validate().context("carrier_network")?;
+        }
+        if let Some(limit) = self.carrier_limit {
+            let fraction = limit.request_fraction_per_s;
+            check_range(
+                "carrier_limit.request_fraction_per_s",
+                fraction,
+                1e-6,
+                MAX_LOAD_FRACTION,
+            )?;
+            check_range("carrier_limit.burst_s", limit.burst_s, 0.0, 60.0)?;
         }
         Ok(())
     }

@@ -205,7 +205,10 @@ impl Call {
         } else {
             (resume_timeout, CloseReason::Lost)
         };
-        let timeout_at = served_at.max(context.last_outage_at) + timeout;
+        let timeout_at = served_at
+            .max(context.last_outage_at)
+            .max(self.move_reported_at)
+            + timeout;
         if !self.phase.is_line_closed() && self.wakeup.has_passed(timeout_at, context.now) {
             self.close_line(reason, context);
         }

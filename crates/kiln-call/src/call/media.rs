@@ -33,6 +33,11 @@ impl Call {
         }
     }
 
+    /// Keeps the call open, because its move waits for the carrier.
+    pub fn record_waiting_move(&mut self, now: Timestamp) {
+        self.move_reported_at = now;
+    }
+
     /// Continues the conversation at the next frame, with a client whose position is `played`.
     pub fn resume_playout(
         &mut self,

@@ -70,6 +70,8 @@ pub struct Call {
     first_age: (Timestamp, Duration),
     actions: Actions,
     consents: Consents,
+    /// When a gateway last reported that the call's move waits for the carrier.
+    move_reported_at: Timestamp,
     attempt: Option<Box<Attempt>>,
     closing_step: Option<Box<ClosingStep>>,
     /// Failures of `reasoning` since the last commit.
@@ -126,6 +128,7 @@ impl Call {
         Self {
             wakeup: Wakeup::NEVER,
             last_frame_at: context.now,
+            move_reported_at: Timestamp::ZERO,
             log_open_until: Timestamp::ZERO,
             line: Line::new(0, context.now),
             playout: Playout::new(epoch),

@@ -91,9 +91,11 @@ impl<Id: Copy + Eq> Client<Id> {
                 is_optional: adoption.is_optional(),
                 is_duplicate_check,
                 is_carrier_unheard: adoption.is_carrier_unheard(),
+                cause: adoption.cause(),
                 connection_index,
             }));
         }
+        (self.connections[connection_index].withdrawn_moves).extend(&downlink.withdrawn_moves);
         Ok(())
     }
 

@@ -1,12 +1,12 @@
 //! Sources of calls that another client opened. They attach to whichever controller hosts the call.
 
 use kiln_liveness::LinkState;
-use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{EndSource, SourceKind, client_control};
+use kiln_protocol::{CallId, Timestamp};
 use rand::seq::IteratorRandom;
 
 use super::Client;
-use crate::call::Identity;
+use crate::call::{Identity, State};
 use crate::{CallCredentials, CallHandle, Invitation};
 
 impl<Id: Copy + Eq> Client<Id> {
@@ -29,6 +29,32 @@ impl<Id: Copy + Eq> Client<Id> {
             self.send_request(now, handle, invitation.connection_index);
         }
         handle
+    }
+
+    /// Tells the inviting controller that the request for the move waits for the carrier. Returns false
+    /// if that controller is down, so that its successor will invite a gateway anew.
+    pub fn report_waiting_invitation(&mut self, invitation: &Invitation) -> bool {
+        let index = invitation.connection_index;
+        (self.connections.get_mut(index))
+            .filter(|_| self.monitor.get_state(index) != LinkState::Down)
+            .map(|connection| (connection.waiting_moves).push(invitation.credentials.call_id))
+            .is_some()
+    }
+
+    /// The same for a source that has become the owner, and so follows the call to any controller.
+    pub fn report_waiting_source(&mut self, handle: CallHandle) {
+        if let Some(call) = self.calls.get(handle.index())
+            && let (State::Attached(route), Identity::Admitted(credentials)) =
+                (&call.state, &call.identity)
+        {
+            (self.connections[route.connection_index].waiting_moves).push(credentials.call_id);
+        }
+    }
+
+    /// Returns the reported moves that the controllers have withdrawn since the last call.
+    pub fn drain_withdrawn_moves(&mut self) -> impl Iterator<Item = CallId> {
+        (self.connections.iter_mut())
+            .flat_map(|(_, connection)| connection.withdrawn_moves.drain(..))
     }
 
     /// Ends the source after the frames sent so far, and leaves the call open. `Ended` follows once

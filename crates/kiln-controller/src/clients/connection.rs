@@ -50,6 +50,7 @@ pub(crate) struct ClientConnection {
     controls: Vec<ControllerControl>,
     adoptions: Vec<Adopt>,
     unanswered_calls: Vec<Adopt>,
+    pub withdrawn_moves: Vec<kiln_protocol::CallId>,
     acks: BytesMut,
     frames: BytesMut,
     flushed_at: Timestamp,
@@ -81,6 +82,7 @@ impl ClientConnection {
             controls: Vec::new(),
             adoptions: Vec::new(),
             unanswered_calls: Vec::new(),
+            withdrawn_moves: Vec::new(),
             acks: BytesMut::new(),
             frames: BytesMut::new(),
             flushed_at: Timestamp::ZERO,
@@ -210,6 +212,7 @@ impl ClientConnection {
             frames: self.frames.split().freeze(),
             adoptions: std::mem::take(&mut self.adoptions),
             unanswered_calls: std::mem::take(&mut self.unanswered_calls),
+            withdrawn_moves: std::mem::take(&mut self.withdrawn_moves),
             ..status.clone()
         };
         outputs.push_message(self.connection, &downlink);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_liveness::Purpose;
-use kiln_protocol::ingest::Adopt;
+use kiln_protocol::ingest::{Adopt, MoveCause};
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{ConnectionId, Timestamp};
 
@@ -22,7 +22,11 @@ pub(super) struct PendingHangUp {
 }
 
 fn needs_hang_up(hosted: &HostedCall, reason: CloseReason) -> bool {
-    reason == CloseReason::AgentHungUp && hosted.carrier_state.is_some()
+    // No source has asked for this close, so no gateway will tell the carrier. A call without frames may
+    // be the duplicate of one that continues.
+    let is_abandoned =
+        reason == CloseReason::Lost && hosted.frame_count > 0 && hosted.close_clock_us.is_none();
+    (reason == CloseReason::AgentHungUp || is_abandoned) && hosted.carrier_state.is_some()
 }
 
 impl Controller {
@@ -47,7 +51,15 @@ impl Controller {
                 closed_at: self.context.now,
                 connection: (hosted.paths.get_feed_route())
                     .map(|route| self.clients[route.client_index as usize].connection),
-                adoption: hosted.build_adoption(),
+                adoption: Adopt {
+                    cause: (reason == CloseReason::Lost).then_some(MoveCause::Abandoned.into()),
+                    // Otherwise Twilio has left the stream by itself, and may have transferred the caller.
+                    is_owner_silent: Some(
+                        reason == CloseReason::Lost
+                            && hosted.paths.is_redirect_possible(self.context.now),
+                    ),
+                    ..hosted.build_adoption()
+                },
             });
             hosted.carrier_state = None;
         }
@@ -70,7 +82,10 @@ impl Controller {
                 None => {
                     // The request is not repeated, and one gateway may be about to count as failed.
                     let first_index = self.send_adoption(hang_up.adoption.clone(), None);
-                    self.send_adoption(hang_up.adoption.clone(), first_index);
+                    // A second request would restart the apology and the transfer of an abandoned call.
+                    if hang_up.adoption.cause() != MoveCause::Abandoned {
+                        self.send_adoption(hang_up.adoption.clone(), first_index);
+                    }
                     first_index.is_none()
                 }
             }

@@ -128,6 +128,9 @@ impl Controller {
             }
         }
         self.frame_groups = groups;
+        for call_id in uplink.waiting_moves {
+            self.handle_waiting_move(client_index, call_id);
+        }
         for confirmation in uplink.fence_confirmations {
             if let Some(index) = self.clients[client_index].get_call_index(confirmation.stream) {
                 _ = self.handle_fence_confirmation(index, confirmation.serial);

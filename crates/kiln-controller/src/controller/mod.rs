@@ -9,6 +9,7 @@ mod sources;
 mod status;
 mod table;
 mod takeover;
+mod waiting_moves;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -255,6 +255,7 @@ impl Controller {
             } => {
                 let adoption = Adopt {
                     is_owner_silent: Some(is_owner_silent),
+                    cause: Some(self.calls[index].find_move_cause(has_owner_failed).into()),
                     is_carrier_unheard: owner
                         .map(|route| self.clients.is_carrier_unheard(route.client_index as usize)),
                     ..self.calls[index].build_adoption()
@@ -352,7 +353,13 @@ impl Controller {
         };
         let reason = owner_index.and_then(|index| self.clients.monitor.get_avoidance_reason(index));
         tracing::debug!(call_id = %adoption.call_id, ?purpose, ?reason, "inviting another gateway");
+        // Closing the stream starts a redirect too, which a requested one would restart.
         if let Some(route) = owner.filter(|route| self.clients[route.client_index as usize].is_live)
+            && (self.calls.find_index(adoption.call_id)).is_none_or(|index| {
+                !self.calls[index]
+                    .paths
+                    .is_redirect_pending(self.context.now)
+            })
         {
             self.clients
                 .send_control(route, Control::MoveRequested(MoveRequested {}));

@@ -20,6 +20,9 @@ pub struct Gateway {
     pub accepts_invitations: bool,
     /// A controller has asked it to redirect the call through the carrier's API.
     pub has_redirect_request: bool,
+    /// The invitations that it has not accepted.
+    pub invitations: Vec<kiln_client::Invitation>,
+    pub has_move_request: bool,
     pub is_sending_blocked: bool,
     pub is_receiving_blocked: bool,
     blocked_uplinks: Vec<(usize, Uplink)>,
@@ -52,6 +55,8 @@ impl Gateway {
             frame_flags: 0,
             accepts_invitations: false,
             has_redirect_request: false,
+            invitations: Vec::new(),
+            has_move_request: false,
             is_sending_blocked: false,
             is_receiving_blocked: false,
             blocked_uplinks: Vec::new(),
@@ -196,8 +201,10 @@ impl Harness {
                     }
                     ClientEvent::Invited(invitation) => {
                         gateway.has_probe_request |= invitation.is_carrier_unheard;
-                        gateway.has_redirect_request |= invitation.is_owner_silent
+                        gateway.has_redirect_request |= invitation.is_owner_silent;
+                        gateway.invitations.push(invitation);
                     }
+                    ClientEvent::MoveRequested { .. } => gateway.has_move_request = true,
                     ClientEvent::StateChanged { state, .. } => {
                         gateway.owner_number = state.owner_number;
                         gateway.is_speech_interrupted = state.is_speech_interrupted();

@@ -9,3 +9,4 @@ mod intervals;
 mod redirects;
 mod sources;
 mod takeover;
+mod waiting_moves;

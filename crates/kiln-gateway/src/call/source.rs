@@ -13,6 +13,8 @@ use crate::media::Media;
 
 /// After the carrier has moved, its last audio has arrived once none does for this long.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_millis(150);
+/// With the controller's own 2 s, this covers a re-INVITE's fourth transmission.
+const SLOW_MOVE_ALLOWANCE: Duration = Duration::from_secs(2);
 /// A new owner feeds the log by the time that it has received this many frames (2 s).
 const HANDOVER_FRAME_COUNT: u32 = 100;
 
@@ -93,6 +95,18 @@ impl Call {
             .filter(|_| matches!(self.media, Media::Rtp(..)))
     }
 
+    /// Asks for more time for a re-INVITE without a response, at a gateway that hears the carrier. The
+    /// carrier is then more likely slow than unreachable, and a successor would mute this owner and wait as long.
+    pub fn report_slow_move(&self, now: Timestamp, context: &mut Context) {
+        if now - self.owned_since < SLOW_MOVE_ALLOWANCE
+            && self.is_open()
+            && self.role.serves_caller()
+            && self.media.is_move_pending()
+        {
+            context.driver.client.report_waiting_source(self.handle);
+        }
+    }
+
     /// Tells the carrier to stop a copy, and ends the source once its audio has stopped.
     pub fn release_copy(&mut self, now: Timestamp) {
         self.redirect_stream(now);
@@ -131,6 +145,7 @@ impl Call {
             });
             context.metrics.adopted_count += u64::from(ownership.is_some());
             self.handover_frame_count = ownership.is_some().then_some(HANDOVER_FRAME_COUNT);
+            self.owned_since = now;
             self.cancel_apology(context);
             if let Media::Rtp(session, _) = &mut self.media {
                 session.set_sending(role.serves_caller());
@@ -167,7 +182,7 @@ impl Call {
             (
                 Ending::LineClosed(CloseReason::Lost | CloseReason::PlatformFailure),
                 Media::Rtp(..) | Media::Twilio(_),
-            ) if self.role.serves_caller() => {
+            ) if self.role.serves_caller() && !self.media.is_move_pending() => {
                 self.ending = Some((ending, Timestamp::MAX));
                 self.start_apology(now, context);
             }

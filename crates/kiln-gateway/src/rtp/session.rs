@@ -511,7 +511,8 @@ impl RtpSession {
         if now < self.next_report_at {
             return Ok(());
         }
-        let timeout = if timeline.is_on_hold() {
+        // The controller limits the wait for a move.
+        let timeout = if timeline.is_on_hold() || self.is_move_pending() {
             HOLD_TIMEOUT
         } else {
             MEDIA_TIMEOUT

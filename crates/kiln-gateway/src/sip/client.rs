@@ -18,19 +18,20 @@ use super::transport::{Protocol, SipTransport};
 pub(super) struct UnknownOutcome;
 
 /// Returns the final response to `request`. After a challenge, the request is repeated once with
-/// `credential` and the next CSeq, which the dialog must leave unused.
+/// `credential` and the next CSeq, which the dialog must leave unused. A provisional response calls `report_progress`.
 pub(super) async fn exchange_request(
     transport: &Arc<SipTransport>,
     request: Request,
     protocol: Protocol,
     connection: Option<SipConnection>,
     credential: Option<&Credential>,
+    report_progress: &(impl Fn() + Sync),
 ) -> anyhow::Result<Response> {
     let sequence = request.cseq_header()?.seq()?;
     let mut transaction = transport
         .send_request(request, protocol, connection)
         .await?;
-    let mut response = receive_final_response(transport, &mut transaction).await?;
+    let mut response = receive_final_response(transport, &mut transaction, report_progress).await?;
     if let Some(credential) = credential.filter(|_| is_challenge(&response)) {
         select_auth_quality(&mut response);
         rename_algorithm(&mut response.headers, "=SHA-256", "=SHA256");
@@ -38,7 +39,7 @@ pub(super) async fn exchange_request(
             handle_client_authenticate(sequence + 1, &transaction, response, credential).await?;
         rename_algorithm(&mut transaction.original.headers, "=SHA256", "=SHA-256");
         transaction.send().await?;
-        response = receive_final_response(transport, &mut transaction).await?;
+        response = receive_final_response(transport, &mut transaction, report_progress).await?;
     }
     if is_challenge(&response) {
         tracing::warn!(
@@ -55,6 +56,7 @@ pub(super) async fn exchange_request(
 async fn receive_final_response(
     transport: &Arc<SipTransport>,
     transaction: &mut Transaction,
+    report_progress: &(impl Fn() + Sync),
 ) -> anyhow::Result<Response> {
     let mut is_retransmitted = false;
     while let Some(message) = transport
@@ -73,6 +75,7 @@ async fn receive_final_response(
             );
             return Ok(response);
         }
+        report_progress();
     }
     anyhow::bail!("the transaction ended without a response")
 }
@@ -80,6 +83,16 @@ async fn receive_final_response(
 /// Returns how long to wait before a request is repeated, if its rejection has `Retry-After`. The jitter
 /// spreads the requests of calls that were rejected together.
 pub(super) fn read_retry_delay(response: &Response) -> Option<Duration> {
+    Some(read_retry_after(response)? + Duration::from_secs_f64(rand::random_range(0.1..1.0)))
+}
+
+/// Returns the least wait before a repetition, if `response` says that the carrier is overloaded.
+pub(super) fn read_throttle_delay(response: &Response) -> Option<Duration> {
+    read_retry_after(response)
+        .or_else(|| matches!(response.status_code.code(), 429 | 503).then_some(Duration::ZERO))
+}
+
+fn read_retry_after(response: &Response) -> Option<Duration> {
     let value = response.header_value("Retry-After")?;
     let seconds: u16 = value.trim().split([' ', '(', ';']).next()?.parse().ok()?;
     // The other codes say that the dialog or the user is gone.
@@ -87,7 +100,7 @@ pub(super) fn read_retry_delay(response: &Response) -> Option<Duration> {
         response.status_code.code(),
         413 | 429 | 480 | 486 | 500 | 503
     )
-    .then(|| Duration::from_secs_f64(f64::from(seconds) + rand::random_range(0.1..1.0)))
+    .then(|| Duration::from_secs(seconds.into()))
 }
 
 fn is_challenge(response: &Response) -> bool {

@@ -20,6 +20,7 @@ use super::session::{self, Input, SessionState};
 use super::transport::SipTransport;
 use super::{ALLOWED_METHODS, SUPPORTED_EXTENSIONS, build_header};
 use crate::leg::MediaLink;
+use crate::request_pacer::RequestPacer;
 use crate::{Listeners, Settings, SipSettings};
 
 const DIALOG_QUEUE_LENGTH: usize = 16;
@@ -31,6 +32,7 @@ pub(crate) struct SipServer {
     pub(super) link: MediaLink,
     pub(super) settings: Arc<SipSettings>,
     pub(super) credential: Option<Credential>,
+    pub(super) pacer: RequestPacer,
     dialogs: Mutex<HashMap<DialogKey, mpsc::Sender<Input>>>,
     invites: Mutex<HashSet<InviteKey>>,
     started_at: Instant,
@@ -89,6 +91,7 @@ impl SipServer {
                 .await?;
         let server = Arc::new(Self {
             transport,
+            pacer: link.create_pacer(),
             link,
             settings,
             credential,

@@ -3,6 +3,7 @@
 mod adoption;
 mod answer;
 mod invite;
+mod pending_move;
 mod probe;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub(super) use self::adoption::adopt_call;
 pub(super) use self::answer::answer_call;
+use self::pending_move::PendingMove;
 use self::probe::ProbeSupport;
 use self::transfer::Transfer;
 use super::build_header;
@@ -74,6 +76,8 @@ pub(super) enum Input {
     },
     /// The final response to our request, or `None` if the request could not be sent.
     Response(Method, Option<Box<Response>>),
+    /// Our re-INVITE has a provisional response.
+    Progress,
     ProbeResult {
         is_answered: bool,
     },
@@ -101,6 +105,7 @@ struct Session {
     /// Our re-INVITEs that the carrier has rejected since the last refresh of the session.
     rejection_count: u32,
     role: Role,
+    pending_move: Option<PendingMove>,
     expires_at: Option<Instant>,
     /// Present until the ACK of the call's answer.
     pending_invite: Option<PendingInvite>,
@@ -176,6 +181,7 @@ impl Session {
                 Role::Owner
             },
             state,
+            pending_move: None,
             expires_at: None,
             pending_invite: None,
             phase: Phase::Active,
@@ -191,11 +197,12 @@ impl Session {
                     let keys = self.keys.handle_timeout();
                     self.press_keys(keys).await;
                 }
+                event = PendingMove::wait_for_event(&mut self.pending_move) => self.handle_move_event(event).await,
                 () = wait_until(self.reinvite_at) => self.send_reinvite().await,
                 () = wait_until(self.phase.get_transfer().map(|transfer| transfer.expires_at)) => self.finish_transfer(false).await,
                 () = wait_until(self.phase.get_transfer().and_then(|transfer| transfer.retry_at)) => self.repeat_refer(),
                 () = wait_until(self.expires_at) => {
-                    self.expires_at = None;
+                    (self.expires_at, self.pending_move) = (None, None);
                     self.close_call(CloseReason::Lost).await;
                 }
             }
@@ -231,6 +238,7 @@ impl Session {
                 self.save_state().await;
             }
             Input::Response(..) => {}
+            Input::Progress => self.report_move().await,
             Input::ProbeResult { is_answered } => self.handle_probe_result(is_answered).await,
         }
     }
@@ -371,11 +379,22 @@ impl Session {
         let mut last_dialog = (method == Method::Bye).then(|| self.state.dialog.clone());
         tokio::spawn(async move {
             let deadline = Instant::now() + MAX_BYE_DELAY;
+            let report_progress = || {
+                if method == Method::Invite {
+                    _ = inputs.try_send(Input::Progress);
+                }
+            };
             let response = loop {
                 let (transport, credential) = (&server.transport, server.credential.as_ref());
-                let response =
-                    exchange_request(transport, request, protocol, connection.clone(), credential)
-                        .await;
+                let response = exchange_request(
+                    transport,
+                    request,
+                    protocol,
+                    connection.clone(),
+                    credential,
+                    &report_progress,
+                )
+                .await;
                 let retry_at = (response.as_ref().ok().and_then(read_retry_delay))
                     .map(|delay| Instant::now() + delay);
                 let (Some(dialog), Some(retry_at)) =

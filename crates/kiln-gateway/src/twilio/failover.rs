@@ -3,13 +3,15 @@
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use kiln_client::CallCredentials;
+use anyhow::bail;
+use kiln_client::{CallCredentials, Invitation};
 use kiln_protocol::CallId;
+use kiln_protocol::ingest::MoveCause;
 use kiln_protocol::node::Member;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::api::TwilioApi;
 use super::call_sids::CallSids;
@@ -17,15 +19,19 @@ use super::twiml;
 use super::urls::UrlSettings;
 use crate::TwilioSettings;
 use crate::leg::{CallSource, CarrierState, MediaLink};
+use crate::request_pacer::Priority;
 
 /// The time that Twilio gets to start a stream, before it is asked again.
 const STREAM_START_TIME: Duration = Duration::from_secs(2);
+/// How long the request that ends an abandoned call may wait.
+const END_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A copy that is only changing its controller is back within this time.
 const COPY_RESUME_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Failover {
     api: Option<TwilioApi>,
+    transfer_to: Option<String>,
     uses_copies: bool,
     urls: UrlSettings,
     link: MediaLink,
@@ -42,7 +48,8 @@ impl Failover {
         link: MediaLink,
     ) -> anyhow::Result<Self> {
         Ok(Self {
-            api: TwilioApi::new(settings)?,
+            api: TwilioApi::new(settings, link.create_pacer())?,
+            transfer_to: settings.transfer_to.clone(),
             uses_copies: settings.redundant_stream,
             urls,
             link,
@@ -52,27 +59,77 @@ impl Failover {
         })
     }
 
-    /// Asks Twilio to move a call to this gateway. A controller repeats its request until that happens.
-    pub async fn redirect_call(&self, call_sid: &str, credentials: &CallCredentials) {
+    /// Asks Twilio to move a call to this gateway, or to end one that no gateway took. A controller
+    /// repeats its invitation if the request fails.
+    pub async fn redirect_call(&self, call_sid: &str, invitation: Invitation) {
         let lock_calls = || {
             self.redirected_calls
                 .lock()
                 .unwrap_or_else(PoisonError::into_inner)
         };
-        let call_id = credentials.call_id;
-        let Some(api) = self.api.as_ref().filter(|_| lock_calls().insert(call_id)) else {
+        let (call_id, is_abandoned) = (
+            invitation.credentials.call_id,
+            invitation.cause == MoveCause::Abandoned,
+        );
+        let Some(api) = self
+            .api
+            .as_ref()
+            .filter(|_| lock_calls().insert(call_id) || is_abandoned)
+        else {
             return;
         };
+        let result = match is_abandoned {
+            true => self.end_call(api, call_sid, call_id).await,
+            false => self.move_call(api, call_sid, invitation).await,
+        };
+        if let Err(error) = result {
+            tracing::warn!(%call_id, "cannot redirect a Twilio call: {error:#}");
+        }
+        lock_calls().remove(&call_id);
+    }
+
+    async fn move_call(
+        &self,
+        api: &TwilioApi,
+        call_sid: &str,
+        invitation: Invitation,
+    ) -> anyhow::Result<()> {
         let mut urls = self.urls.build_absolute_urls();
         if self.link.masks_tokens() {
             urls.token_key = call_sid.to_owned();
         }
-        let document = twiml::build_connect("", &urls, credentials);
-        match api.redirect_call(call_sid, &document).await {
-            Ok(()) => tokio::time::sleep(STREAM_START_TIME).await,
-            Err(error) => tracing::warn!(%call_id, "cannot redirect a Twilio call: {error:#}"),
+        let document = twiml::build_connect("", &urls, &invitation.credentials);
+        let (request, priority) = (
+            api.build_redirect(call_sid, document)?,
+            invitation.cause.into(),
+        );
+        let mut withdrawal = self.link.report_invited_move(invitation).await;
+        let is_sent = api
+            .send_request(&request, priority, &mut withdrawal)
+            .await?
+            .is_none();
+        drop(withdrawal);
+        if is_sent {
+            sleep(STREAM_START_TIME).await;
         }
-        lock_calls().remove(&call_id);
+        Ok(())
+    }
+
+    /// Has Twilio say the apology, and then transfer the caller or hang up.
+    async fn end_call(
+        &self,
+        api: &TwilioApi,
+        call_sid: &str,
+        call_id: CallId,
+    ) -> anyhow::Result<()> {
+        let document = twiml::build_apology(self.transfer_to.as_deref(), call_id);
+        let request = api.build_redirect(call_sid, document)?;
+        let cancellation = sleep(END_TIMEOUT);
+        (api.send_request(&request, Priority::Background, cancellation)
+            .await?)
+            .map_or(Ok(()), |()| {
+                bail!("Twilio's API throttled the hang-up for {END_TIMEOUT:?}")
+            })
     }
 
     /// Prevents the redirect of a call without audio if another call serves its `call_sid` here.
@@ -115,10 +172,15 @@ impl Failover {
                 continue;
             }
             delay = (2 * delay).min(MAX_RETRY_DELAY);
-            if let Some(url) = self.choose_copy_url()
-                && let Err(error) = api
-                    .start_stream(call_sid, &url, &twiml::list_copy_parameters(credentials))
-                    .await
+            let Some(url) = self.choose_copy_url() else {
+                continue;
+            };
+            let parameters = twiml::list_copy_parameters(credentials);
+            let request = api.build_stream_start(call_sid, &url, &parameters).ok()?;
+            let copy_start = async { has_copy.wait_for(|has_copy| *has_copy).await.map(drop) };
+            if let Err(error) = api
+                .send_request(&request, Priority::Background, copy_start)
+                .await
             {
                 tracing::warn!(call_id = %credentials.call_id, "cannot start a redundant Twilio stream: {error:#}");
             }

@@ -185,7 +185,15 @@ impl Server {
         }
         let answer = async {
             match reconnection.clone() {
-                _ if self.link.is_unavailable() => Err(StatusCode::SERVICE_UNAVAILABLE),
+                None if self.link.is_unavailable() => Err(StatusCode::SERVICE_UNAVAILABLE),
+                // Twilio hangs up after a few 503s, and every gateway may be draining.
+                Some((attempt, credentials))
+                    if self.link.is_draining()
+                        && attempt.is_immediate()
+                        && !form.has_call_ended() =>
+                {
+                    Ok(twiml::build_wait(&urls, &credentials, attempt, None))
+                }
                 None => webhooks.answer_call(&form, &urls).await,
                 Some((attempt, credentials)) => Ok(webhooks
                     .reconnect_call(credentials, &form, &urls, attempt)

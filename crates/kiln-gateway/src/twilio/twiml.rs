@@ -105,6 +105,11 @@ impl Attempt {
         })
     }
 
+    /// Returns whether [`build_wait`] passes the redirect on without a pause.
+    pub fn is_immediate(self) -> bool {
+        self.wait_count < IMMEDIATE_WAIT_COUNT
+    }
+
     /// Returns the name of the webhook for the next attempt.
     fn build_next_name(self, wait_count: u32) -> String {
         let prefix = if self.follows_dial {

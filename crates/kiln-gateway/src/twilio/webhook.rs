@@ -54,6 +54,11 @@ impl Form {
         )
     }
 
+    /// Returns whether Twilio will run no further TwiML.
+    pub fn has_call_ended(&self) -> bool {
+        self.find_close_reason().is_some()
+    }
+
     /// Returns why the call has ended, if it has.
     fn find_close_reason(&self) -> Option<CloseReason> {
         match self.has_dial_succeeded() {

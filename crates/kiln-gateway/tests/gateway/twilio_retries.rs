@@ -1,7 +1,7 @@
 //! Voice webhooks that Twilio repeats at another gateway.
 
 use crate::cluster::{Cluster, Gateway, connect_stream};
-use crate::twilio::Twilio;
+use crate::twilio::{Twilio, VOICE_FORM, extract_text};
 
 /// Waits until `gateway` objects to a call whose retry is not admitted yet. By then it has handled
 /// all earlier reports.
@@ -36,4 +36,21 @@ fn retry_opens_another_call_if_the_reported_one_has_closed() {
     wait_for_objection(&cluster, &gateway);
     let _stream = Twilio::default().start_call(&cluster, &gateway);
     assert_eq!(cluster.lock_controller().duplicate_sids[1], "CA1");
+}
+
+#[test]
+fn draining_gateway_passes_a_redirect_on_and_finally_serves_it() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateway = cluster.start_gateway();
+    let (_old_stream, mut path) = twilio.start_call(&cluster, &gateway);
+    gateway.node.request_drain();
+    for _ in 0..3 {
+        let twiml = twilio.post_form(&gateway, &path, VOICE_FORM);
+        assert!(!twiml.contains("<Connect>"), "{twiml}");
+        path = extract_text(&twiml, "<Redirect>", '#').to_owned();
+    }
+    let twiml = twilio.post_form(&gateway, &path, VOICE_FORM);
+    let mut stream = twilio.open_stream(&gateway, &twiml).unwrap();
+    stream.send_audio(0, &[2; 160]);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
 }

@@ -27,7 +27,7 @@ const INVITATION_INTERVAL: Duration = Duration::from_millis(500);
 /// The time that a gateway gets to report that it has a call without frames under another id.
 const DUPLICATE_CHECK_TIME: Duration = Duration::from_millis(150);
 /// The least time between two requests to redirect a call.
-const REDIRECT_INTERVAL: Duration = Duration::from_millis(2500);
+pub(super) const REDIRECT_INTERVAL: Duration = Duration::from_millis(2500);
 /// How long after an invitation the redirect that it causes may stop a stream. The timeout of the
 /// gateway's request does not cancel it at the carrier.
 pub(super) const REDIRECT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -68,6 +68,8 @@ pub(super) struct Ownership {
     suspicion_record_count: Option<u32>,
     /// When a gateway was last told to have the carrier redirect the call.
     pub redirect_requested_at: Option<Timestamp>,
+    /// When a gateway first reported that the present move waits for the carrier.
+    pub deferred_since: Option<Timestamp>,
 }
 
 impl Ownership {
@@ -86,12 +88,31 @@ impl Ownership {
             may_keep_ended_stream: false,
             suspicion_record_count: None,
             redirect_requested_at: None,
+            deferred_since: None,
         }
     }
 
     /// Returns whether a redirect was requested in the `period` before `now`.
     pub fn has_requested_redirect(&self, now: Timestamp, period: Duration) -> bool {
         (self.redirect_requested_at).is_some_and(|time| now - time < period)
+    }
+
+    /// Returns whether a working gateway has a source that is newer than the owner's.
+    pub fn has_successor(&self, sources: &[Source], gateways: &impl Gateways) -> bool {
+        sources.iter().any(|source| {
+            source.kind != SourceKind::Redundant
+                && source.get_number() > self.source
+                && (source.route)
+                    .is_some_and(|route| gateways.get_health(route) != GatewayHealth::Down)
+        })
+    }
+
+    /// Restarts the time in which the owner must feed the log.
+    pub fn defer_audio_timeout(&mut self, now: Timestamp) {
+        if let Some(unheard_since) = &mut self.unheard_since {
+            *unheard_since = now;
+            self.deferred_since.get_or_insert(now);
+        }
     }
 
     pub fn shorten_lease_wait(&mut self, idle_duration: Duration) {
@@ -215,7 +236,7 @@ impl Ownership {
         match condition {
             Condition::Serving if is_playing => {
                 (self.next_invitation_at, self.invitation_count) = (None, 0);
-                self.planned_invitation_count = 0;
+                (self.planned_invitation_count, self.deferred_since) = (0, None);
                 self.may_keep_ended_stream = false;
                 self.suspicion_record_count = None;
                 return Timestamp::MAX;
@@ -259,15 +280,8 @@ impl Ownership {
         // another redirect would restart that one. But the end of the stream may not have reached it.
         let open_owner = owner.filter(|owner| owner.phase == Phase::Open);
         let is_live = open_owner.map(|owner| gateways.is_live(&owner.identity));
-        let is_redirect_overdue = (self.may_keep_ended_stream || is_live == Some(None))
-            && self.invitation_count >= 2
-            && !sources.iter().any(|source| {
-                source.kind != SourceKind::Redundant
-                    && source.get_number() > self.source
-                    && source
-                        .route
-                        .is_some_and(|route| gateways.get_health(route) != GatewayHealth::Down)
-            });
+        let is_redirect_overdue =
+            (self.may_keep_ended_stream || is_live == Some(None)) && self.invitation_count >= 2;
         let keeps_stream =
             is_live == Some(Some(false)) || open_owner.is_some_and(|owner| owner.route.is_some());
         // A log without a frame may belong to a retried webhook, whose caller is in another call.
@@ -279,6 +293,7 @@ impl Ownership {
         let is_owner_silent = condition == Condition::Failed
             && is_checked
             && !self.has_requested_redirect(now, REDIRECT_INTERVAL)
+            && !self.has_successor(sources, gateways)
             && (keeps_stream || is_redirect_overdue);
         if is_owner_silent {
             // The record shows that this controller still hosts the call, and warns its successor.

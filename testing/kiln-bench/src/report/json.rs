@@ -61,6 +61,13 @@ impl Report {
                 .for_each(|(key, value)| report[key] = value);
         }
         report["faults"] = json!({"scheduled": self.totals.faults_scheduled, "applied": self.totals.faults_applied, "declared": self.totals.faults_declared});
+        let moves = &self.totals.carrier_moves;
+        report["carrier_limit"] = json!({
+            "requests": moves.request_count,
+            "throttled": moves.throttled_count,
+            "move_ms": describe_latency(&moves.accepted),
+            "least_move_ms": describe_latency(&moves.least),
+        });
         report["random_pause_ms"] = describe_latency(&self.totals.random_pauses);
         let pause_count = all_turns.sentence_pauses + all_turns.mid_sentence_pauses;
         report["speech"] = json!({

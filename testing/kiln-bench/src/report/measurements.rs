@@ -112,6 +112,7 @@ define_mergeable! {
         pub turn_phases: PhaseTable,
         pub stop_to_silence: LatencyHistogram,
         pub moved_calls: BTreeMap<String, u64>,
+        pub carrier_moves: crate::transport::MoveMetrics,
         pub examples: Examples,
     }
 

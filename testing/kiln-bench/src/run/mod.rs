@@ -39,7 +39,7 @@ use crate::random::derive_seed;
 use crate::report::{Measurements, RunDescription};
 use crate::schedule::Schedule;
 use crate::target::{TransportKind, check_running, find_endpoints, list_gateways, open_log_reader};
-use crate::transport::{CarrierPath, Endpoints, GatewayAddress, TwilioApi};
+use crate::transport::{CarrierPath, Endpoints, GatewayAddress, MoveLimit, TwilioApi};
 use crate::workload::Workload;
 
 /// Covers the wait for `--start-at`, and the calls that outlast the last phase.
@@ -132,6 +132,17 @@ impl<'a> Run<'a> {
         local_cluster: Option<&'a TestCluster>,
         twilio_api: Option<TwilioApi>,
     ) -> Result<Self> {
+        let move_limit = workload.carrier_limit.map(|limit| {
+            let call_count = f64::from(options.calls) / f64::from(options.get_shard().count);
+            let rate = limit.request_fraction_per_s * call_count;
+            Arc::new(match options.transport {
+                TransportKind::Twilio => MoveLimit::for_twilio(rate),
+                _ => MoveLimit::for_sip(rate, limit.burst_s),
+            })
+        });
+        if let (Some(api), Some(limit)) = (&twilio_api, &move_limit) {
+            api.set_limit(limit.clone());
+        }
         let endpoints = match find_endpoints(cluster, options.transport, options.get_shard())? {
             Endpoints::Sip(gateways) if options.redundant_media => {
                 Endpoints::RedundantSip(gateways)
@@ -162,7 +173,10 @@ impl<'a> Run<'a> {
             local_cluster,
             schedule,
             endpoints,
-            carrier_path: carrier_path.unwrap_or_default(),
+            carrier_path: CarrierPath {
+                move_limit,
+                ..carrier_path.unwrap_or_default()
+            },
             _stream_proxy: stream_proxy,
             all_gateways: list_gateways(cluster, options.transport)?,
             profile: kiln_models::Profile::load(cluster.config.get_profile_path().as_deref())?,
@@ -280,6 +294,9 @@ impl<'a> Run<'a> {
                 Merge::merge(&mut measurements.sent_packets, &load.sent_packets);
                 measurements.problems.extend(load.problem);
                 histories.extend(load.histories);
+            }
+            if let Some(limit) = &self.carrier_path.move_limit {
+                measurements.totals.carrier_moves = limit.get_metrics();
             }
             Ok((result?, histories))
         })

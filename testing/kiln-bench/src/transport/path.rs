@@ -17,6 +17,8 @@ pub struct CarrierPath {
     pub uplink: PathDelay,
     /// From the gateways to the carrier.
     pub downlink: PathDelay,
+    /// The carrier's limit on re-INVITEs or API requests.
+    pub move_limit: Option<Arc<super::MoveLimit>>,
 }
 
 impl CarrierPath {
@@ -36,6 +38,7 @@ impl CarrierPath {
         Self {
             uplink: draw_direction(network.uplink_spikes, "uplink spikes"),
             downlink: draw_direction(network.downlink_spikes, "downlink spikes"),
+            move_limit: None,
         }
     }
 }

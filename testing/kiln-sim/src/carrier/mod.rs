@@ -267,7 +267,7 @@ impl Carrier<'_, '_> {
     fn request_leg(&mut self, mut number: u64, gateway: u32, attempt_count: u32) {
         let mut call = self.state.calls.remove(&number).expect("the call exists");
         let request = match &call.credentials {
-            Some(credentials) => Request::Redirect(credentials.clone()),
+            Some(credentials) => Request::Redirect(credentials.clone(), attempt_count),
             None => {
                 // Each attempt is a dialog of its own.
                 self.state.call_count += 1;

@@ -30,8 +30,8 @@ pub(crate) struct Leg {
 pub(crate) enum Request {
     /// An INVITE or a webhook for a new call from this number.
     Call(String),
-    /// The webhook of a redirect.
-    Redirect(CallCredentials),
+    /// The webhook of a redirect, and the number of the attempt, from 1.
+    Redirect(CallCredentials, u32),
     /// A SIPREC session or a second stream.
     Copy(CallCredentials),
     /// The ACK of the answer, or the start of the stream.

@@ -252,3 +252,26 @@ fn known_issue_calls_survive_gateways_that_lose_most_of_their_cpu() {
         "callers gave up on the starved gateways"
     );
 }
+
+#[test]
+fn owner_is_not_replaced_while_the_carrier_applies_its_reinvite_late() {
+    for seed in 0..3 {
+        let mut scenario = build_scenario(Protocol::Sip);
+        (scenario.seed, scenario.call_count) = (seed, 12);
+        scenario.reinvite_delay_probability = 1.0;
+        let zone = [NodeKind::Gateway, NodeKind::Controller, NodeKind::Log].map(|kind| kind(0));
+        scenario.faults = vec![Fault {
+            target: Target::Nodes(zone.into()),
+            ..build_fault(Action::PowerLoss, &[], 8, 20)
+        }];
+        let outcome = run_without_failures(&scenario);
+        let change_counts = outcome.records.values().map(|records| {
+            let is_change = |kind: &Kind| matches!(kind, Kind::OwnerChanged(_));
+            records
+                .iter()
+                .filter(|record| record.kind.as_ref().is_some_and(is_change))
+                .count()
+        });
+        assert_eq!(change_counts.max(), Some(1), "seed {seed}");
+    }
+}

@@ -1,12 +1,18 @@
 //! Continues another gateway's dialog, as the call's new owner.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiln_client::Invitation;
+use tokio::time::timeout;
 
-use super::{Role, Session, SessionState};
+use super::{PendingMove, Role, Session, SessionState};
 use crate::leg::{CallSource, CarrierState, Command, LegEvent, LegOutcome, Ownership};
+use crate::request_pacer::Priority;
 use crate::sip::server::{DialogQueue, SipServer};
+
+/// The controller chose the moment of a planned move, and repeats its invitation at a later one.
+const PLANNED_MOVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Accepts a controller's invitation. The carrier hears of it only if the log makes this gateway the owner.
 pub(in crate::sip) async fn adopt_call(
@@ -18,17 +24,29 @@ pub(in crate::sip) async fn adopt_call(
     if invitation.is_carrier_unheard && state.is_signalling_down(&server.transport).await {
         return;
     }
+    let ticket = server.pacer.issue_ticket(invitation.cause.into());
+    // The owner plays until this gateway replaces it, so a planned move waits before that.
+    let permit = match ticket.priority {
+        Priority::Planned => {
+            match timeout(PLANNED_MOVE_TIMEOUT, server.pacer.acquire_permit(ticket)).await {
+                Ok(permit) => Some(permit),
+                Err(_) => return,
+            }
+        }
+        _ => None,
+    };
     let call_id = invitation.credentials.call_id;
     let leg = server.link.start_leg(CallSource::Invited(invitation)).await;
     let mut session = Session::new(server, queue, leg, call_id, state);
     session.is_adopted = true;
+    session.pending_move = Some(PendingMove::new(ticket, permit));
     let ownership = loop {
         match session.leg.next_event().await {
             LegEvent::OwnershipChanged(Some(ownership)) => break ownership,
             // The failed gateway may not have sent its BYE, and a second one is harmless.
             LegEvent::Ended(LegOutcome::Completed) => {
                 session.state.dialog.start_owner(u16::MAX);
-                return session.send_bye(false);
+                return session.send_bye(ticket.priority == Priority::Background);
             }
             LegEvent::Ended(_) => return,
             _ => {}
@@ -55,6 +73,7 @@ impl Session {
         else {
             // The carrier can accept a re-INVITE until its transaction ends.
             if self.is_adopted && !self.is_established && !self.is_offer_pending {
+                self.pending_move = None;
                 self.leg.send_command(Command::EndSource).await;
             }
             return;
@@ -76,7 +95,7 @@ impl Session {
         self.state.negotiation.start_owner(number);
         // Even an owner that has the audio offers again, or a delayed re-INVITE could take it for ever.
         if self.configure_media().await {
-            self.send_reinvite().await;
+            self.start_move().await;
         }
     }
 

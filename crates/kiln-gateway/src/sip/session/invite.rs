@@ -197,6 +197,9 @@ impl Session {
     pub(super) async fn handle_reinvite_response(&mut self, response: Option<&Response>) {
         self.is_offer_pending = false;
         self.leg.send_command(Command::CompleteReinvite).await;
+        if self.requeue_throttled_move(response).await {
+            return;
+        }
         let code = response.map(|response| response.status_code.code());
         let retry_delay = response.and_then(read_retry_delay);
         match response {
@@ -209,7 +212,6 @@ impl Session {
                 }
                 self.apply_answer(response, &response.body).await;
             }
-            // Another gateway's re-INVITE would meet the same limit.
             _ if retry_delay.is_some() && self.role == Role::Owner => {
                 self.handle_rejection(retry_delay)
             }

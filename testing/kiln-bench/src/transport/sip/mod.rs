@@ -7,6 +7,7 @@ mod recording;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -24,8 +25,8 @@ use super::delayed_socket::DelayedSocket;
 use super::rtcp::Reception;
 use super::timestamping::DatagramReader;
 use super::{
-    CallKey, CarrierPath, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport,
-    TransportEvent, TransportEventKind,
+    CallKey, CarrierPath, DenseMap, Disconnection, GatewayAddress, MoveLimit, NetworkTransport,
+    Transport, TransportEvent, TransportEventKind,
 };
 
 /// Timer T1 of RFC 3261.
@@ -64,6 +65,7 @@ pub(super) struct SipTransport {
     network: Network,
     signalling_reader: DatagramReader,
     dialled_user: String,
+    move_limit: Option<Arc<MoveLimit>>,
     recordings: Option<Recordings>,
     calls: DenseMap<Call>,
     /// By `Call-ID`.
@@ -104,6 +106,7 @@ impl SipTransport {
                 events: EventQueue::default(),
             },
             dialled_user: DEFAULT_USER.to_owned(),
+            move_limit: path.move_limit.clone(),
             calls: DenseMap::new(),
             keys: FxHashMap::default(),
             error: None,
@@ -308,6 +311,14 @@ impl SipTransport {
             ) => respond("481 Call/Transaction Does Not Exist", None),
             (_, Some((_, call))) if sequence < call.remote_sequence => {
                 respond("500 Server Internal Error", None)
+            }
+            ("INVITE", Some((_, call)))
+                if sequence > call.remote_sequence
+                    && (self.move_limit.as_ref()).is_some_and(|limit| {
+                        !limit.admit_request(read_clock(), Some(&call.dialog.sip_call_id))
+                    }) =>
+            {
+                respond("503 Service Unavailable\r\nRetry-After: 1", None)
             }
             ("INVITE", Some((key, call))) => {
                 respond("200 OK", Some((&call.contact, &call.sdp)));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 
 use anyhow::Result;
 use axum::extract::{Form, Path, State};
@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::twiml::{StreamTarget, Verb, parse_twiml};
 use crate::transport::CallKey;
+use crate::transport::move_limit::{API_LATENCY, MoveLimit};
 
 pub(super) const ACCOUNT_SID: &str = "AC00000000000000000000000000000000";
 
@@ -32,6 +33,7 @@ pub(super) struct ApiRequest {
 
 struct Registry {
     authorization: String,
+    limit: OnceLock<Arc<MoveLimit>>,
     /// By transport index.
     senders: Mutex<Vec<mpsc::Sender<ApiRequest>>>,
 }
@@ -61,6 +63,7 @@ impl TwilioApi {
                 "Basic {}",
                 BASE64_STANDARD.encode(format!("{ACCOUNT_SID}:{token}"))
             ),
+            limit: OnceLock::new(),
             senders: Mutex::default(),
         });
         let router = axum::Router::new()
@@ -97,6 +100,10 @@ impl TwilioApi {
         .collect()
     }
 
+    pub(crate) fn set_limit(&self, limit: Arc<MoveLimit>) {
+        self.registry.limit.get_or_init(|| limit);
+    }
+
     /// Returns a new transport's index, and the receiver of the requests about its calls.
     pub(super) fn register_transport(&self) -> (usize, mpsc::Receiver<ApiRequest>) {
         let (sender, receiver) = mpsc::channel();
@@ -125,6 +132,18 @@ async fn handle_request(
     headers: HeaderMap,
     Form(form): Form<BTreeMap<String, String>>,
 ) -> (StatusCode, &'static str) {
+    if let Some(limit) = registry.limit.get().cloned() {
+        let moved_call = form.contains_key("Twiml").then_some(resource.as_str());
+        if !limit.admit_request(kiln_net::read_clock(), moved_call) {
+            return (StatusCode::TOO_MANY_REQUESTS, "{}");
+        }
+        // A task returns the token even if the client disconnects.
+        _ = tokio::spawn(async move {
+            tokio::time::sleep(API_LATENCY).await;
+            limit.finish_request();
+        })
+        .await;
+    }
     let status = if headers
         .get(header::AUTHORIZATION)
         .is_none_or(|value| *value != *registry.authorization)

@@ -130,8 +130,10 @@ impl Signalling {
             gateway.handle_command(now, leg.id, Command::CompleteReinvite);
         }
         match request {
-            Request::Call(_) | Request::Redirect(_)
-                if gateway.is_cut_off() || context.is_draining =>
+            // A draining gateway serves a redirect that has been passed on three times.
+            Request::Call(_) | Request::Redirect(..)
+                if gateway.is_cut_off()
+                    || context.is_draining && !matches!(request, Request::Redirect(_, 4..)) =>
             {
                 self.replies
                     .lock()
@@ -156,7 +158,7 @@ impl Signalling {
                     },
                 );
             }
-            Request::Redirect(credentials) => self.start_session(
+            Request::Redirect(credentials, _) => self.start_session(
                 context,
                 gateway,
                 leg,
