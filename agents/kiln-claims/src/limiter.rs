@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
+use kiln_agent::ConcurrencyLimit;
 use tokio::sync::oneshot;
 
 use crate::api::Operation;
@@ -43,9 +44,8 @@ impl From<Operation> for Priority {
 #[derive(Clone)]
 pub(crate) struct Limiter(Arc<Mutex<State>>);
 
-#[derive(Default)]
 struct State {
-    permit_count: usize,
+    limit: ConcurrencyLimit,
     used_count: usize,
     background_count: usize,
     payout_count: usize,
@@ -61,20 +61,21 @@ pub(crate) struct Permit {
 impl State {
     /// Takes a permit for the first waiter that may start.
     fn pop_waiter(&mut self) -> Option<(oneshot::Sender<Permit>, Priority)> {
+        let permit_count = usize::from(self.limit.get());
         // A few background requests may use the reserve, so that a steady load cannot starve them.
-        let is_background_starved = self.background_count < self.permit_count.div_ceil(8);
+        let is_background_starved = self.background_count < permit_count.div_ceil(8);
         // Nor may a backlog of payouts, as after an outage, starve the lookups that callers wait for.
         let mut priorities = Priority::ALL;
-        if 2 * self.payout_count >= self.permit_count {
+        if 2 * self.payout_count >= permit_count {
             priorities.swap(Priority::Payout as usize, Priority::Lookup as usize);
         }
         for priority in priorities {
             let reserved_count = match priority.is_background() {
                 false => 0,
-                true if is_background_starved => usize::from(self.permit_count > 1),
-                true => self.permit_count.div_ceil(4),
+                true if is_background_starved => usize::from(permit_count > 1),
+                true => permit_count.div_ceil(4),
             };
-            if self.used_count + reserved_count >= self.permit_count {
+            if self.used_count + reserved_count >= permit_count {
                 return None;
             }
             let queue = &mut self.queues[priority as usize];
@@ -92,11 +93,18 @@ impl State {
 }
 
 impl Limiter {
-    pub(crate) fn new(permit_count: usize) -> Self {
+    pub(crate) fn new(limit: ConcurrencyLimit) -> Self {
         Self(Arc::new(Mutex::new(State {
-            permit_count,
-            ..State::default()
+            limit,
+            used_count: 0,
+            background_count: 0,
+            payout_count: 0,
+            queues: Default::default(),
         })))
+    }
+
+    pub(crate) fn has_one_permit(&self) -> bool {
+        lock_mutex(&self.0).limit.get() == 1
     }
 
     /// Joins the queue of `priority` at once. Dropping the receiver leaves it.
@@ -137,6 +145,21 @@ mod tests {
     use super::Priority::{Lookup, Note, Notification, Payout};
     use super::*;
 
+    fn build_limit(permit_count: u16) -> ConcurrencyLimit {
+        std::num::NonZeroU16::new(permit_count).unwrap().into()
+    }
+
+    #[test]
+    fn lowered_limit_grants_no_permit_until_enough_requests_have_ended() {
+        let limit = build_limit(3);
+        let mut lookups = request_permits(&Limiter::new(limit.clone()), Lookup, 5);
+        limit.set(std::num::NonZeroU16::MIN);
+        for expected_count in [2, 1, 1] {
+            lookups.remove(0);
+            assert_eq!(count_granted(&lookups), expected_count);
+        }
+    }
+
     fn request_permits(
         limiter: &Limiter,
         priority: Priority,
@@ -153,7 +176,7 @@ mod tests {
 
     #[test]
     fn backlog_of_notes_leaves_a_reserve_and_shrinks_under_load_without_stopping() {
-        let limiter = Limiter::new(16);
+        let limiter = Limiter::new(build_limit(16));
         let mut notes = request_permits(&limiter, Note, 100);
         let mut lookups = request_permits(&limiter, Lookup, 4);
         assert_eq!((count_granted(&notes), count_granted(&lookups)), (12, 4));
@@ -170,7 +193,7 @@ mod tests {
 
     #[test]
     fn permits_go_by_priority_and_skip_cancelled_waiters() {
-        let limiter = Limiter::new(1);
+        let limiter = Limiter::new(build_limit(1));
         let holder = limiter.acquire_permit(Note);
         let cancelled = limiter.acquire_permit(Payout);
         let priorities = [Note, Notification, Lookup, Payout];
@@ -184,7 +207,7 @@ mod tests {
 
     #[test]
     fn backlog_of_payouts_leaves_half_the_permits_to_waiting_lookups() {
-        let limiter = Limiter::new(4);
+        let limiter = Limiter::new(build_limit(4));
         let mut payouts = Vec::from_iter((0..20).map(|_| limiter.acquire_permit(Payout)));
         let mut lookups = [(); 3].map(|()| limiter.acquire_permit(Lookup));
         payouts.drain(..3);

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use kiln_agent::{ToolCall, ToolOutcome, Toolbox};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::api::{Operation, Request, Response};
@@ -33,15 +32,14 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(120);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How a `tool` worker reaches the claims system.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Debug, Clone)]
 pub struct ToolSettings {
     /// The claims system's base URL.
     pub url: String,
     /// Its bearer token.
     pub token: Option<String>,
     /// This worker's share of the claims system's concurrency limit.
-    pub max_in_flight: NonZeroU16,
+    pub max_in_flight: kiln_agent::ConcurrencyLimit,
 }
 
 impl Default for ToolSettings {
@@ -49,7 +47,7 @@ impl Default for ToolSettings {
         Self {
             url: "http://127.0.0.1:7800".into(),
             token: None,
-            max_in_flight: const { NonZeroU16::new(33).unwrap() },
+            max_in_flight: const { NonZeroU16::new(33).unwrap() }.into(),
         }
     }
 }
@@ -58,8 +56,7 @@ impl Default for ToolSettings {
 pub fn build_toolbox(settings: ToolSettings) -> Result<Toolbox, ClientError> {
     let sender = Arc::new(RequestSender {
         client: ClaimsClient::new(&settings.url, settings.token)?,
-        limiter: Limiter::new(settings.max_in_flight.get().into()),
-        has_one_permit: settings.max_in_flight == NonZeroU16::MIN,
+        limiter: Limiter::new(settings.max_in_flight),
         resume_times: Mutex::new([Instant::now(); Operation::ALL.len()]),
         key_resume_times: Mutex::default(),
         next_warning_time: Mutex::new(Instant::now()),
@@ -114,7 +111,6 @@ pub fn build_request(call: ToolCall) -> Option<Request> {
 struct RequestSender {
     client: ClaimsClient,
     limiter: Limiter,
-    has_one_permit: bool,
     /// For each operation, the end of the last `Retry-After` delay that reported an overload.
     resume_times: Mutex<[Instant; Operation::ALL.len()]>,
     /// By idempotency key, the end of the request's own `Retry-After` delay.
@@ -168,7 +164,7 @@ impl RequestSender {
         match request.operation {
             Operation::PayOffer => self.poll_response(request, false).await,
             // A hedge could never get a second permit, so it replaces the request.
-            _ if self.has_one_permit => {
+            _ if self.limiter.has_one_permit() => {
                 let started_at = Instant::now();
                 let mut deadlines = HEDGE_DELAYS.into_iter().map(|delay| started_at + delay);
                 loop {

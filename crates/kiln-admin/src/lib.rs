@@ -49,7 +49,7 @@ pub use audit::{AuditEntry, AuditEvent, RelatedEvent};
 pub use erasure::{ErasureReport, ErasureTarget};
 pub use error::Error;
 pub use executor::Executor;
-pub use monitoring::spawn_monitoring_endpoint;
+pub use monitoring::{spawn_host_endpoint, spawn_monitoring_endpoint};
 pub use operators::{Operator, Role};
 pub use parked::{ActionList, ActionQuery};
 pub use recording::ExportedRecording;

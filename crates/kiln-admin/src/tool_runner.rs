@@ -26,23 +26,26 @@ pub trait ToolRunner: Send + Sync {
 
 /// Runs each request on the `tool` workers of its agent, whatever language they are written in.
 pub struct ClusterTools {
-    controller_addresses: Vec<String>,
+    config: ClusterConfig,
     access: ClusterAccess,
 }
 
 impl ClusterTools {
     /// Uses the controllers of `config`.
     pub fn new(config: &ClusterConfig, access: ClusterAccess) -> Self {
-        let controllers = config
-            .topology
-            .iter_nodes()
-            .filter(|node| node.kind == NodeKind::Controller);
         Self {
-            controller_addresses: controllers
-                .map(|node| node.get_address(Port::Main))
-                .collect(),
+            config: config.clone(),
             access,
         }
+    }
+
+    fn list_controller_addresses(&self) -> Vec<String> {
+        let refreshed = self.config.to_refreshed();
+        let topology = &refreshed.as_ref().unwrap_or(&self.config).topology;
+        let controllers = topology.iter_selected_nodes(|kind| kind == NodeKind::Controller);
+        controllers
+            .map(|node| node.get_address(Port::Main))
+            .collect()
     }
 
     fn connect_to_controller(&self, address: &str, agent: &AgentId) -> Option<BlockingConnection> {
@@ -67,8 +70,8 @@ fn send_request(mut connection: BlockingConnection, request: &Request) -> Option
 impl ToolRunner for ClusterTools {
     fn connect(&self, agent: &AgentId) -> Result<ToolAttempt<'_>, Error> {
         let required_agent = agent.clone();
-        let mut connections = (self.controller_addresses.iter())
-            .filter_map(move |address| self.connect_to_controller(address, &required_agent))
+        let mut connections = (self.list_controller_addresses().into_iter())
+            .filter_map(move |address| self.connect_to_controller(&address, &required_agent))
             .peekable();
         connections.peek().ok_or_else(|| {
             let AgentId { name, version } = agent;

@@ -29,6 +29,7 @@
 //! ```
 
 mod heard;
+mod limit;
 mod panics;
 mod prompt_texts;
 mod reply;
@@ -46,6 +47,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 pub use crate::heard::HeardHistory;
+pub use crate::limit::ConcurrencyLimit;
 pub use crate::panics::{is_in_agent_code, mark_agent_thread};
 pub use crate::prompt_texts::PromptError;
 pub use crate::reply::{Action, Consent, Reply};

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use kiln_net::ClusterAccess;
 use kiln_protocol::node::{NodeStatus, Problem, Role, WorkerLoad};
 
+use crate::topology::TOOL;
 use crate::{ClusterConfig, NodeSpec, Port};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -17,7 +18,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Cluster {
     /// The cluster file.
     pub config: ClusterConfig,
-    /// Every process in the file.
+    /// Every process of its hosts.
     pub nodes: Vec<NodeSpec>,
     /// What a client needs to connect.
     pub access: ClusterAccess,
@@ -92,9 +93,13 @@ fn is_listening(address: &str) -> bool {
 }
 
 impl Cluster {
-    /// Loads the cluster file at `path` and its credentials.
+    /// Loads the cluster file at `path` and its credentials, and finds the hosts of its pools.
     pub fn load(path: &Path) -> Result<Self> {
-        let config = ClusterConfig::load(path, &[])?;
+        Self::from_config(ClusterConfig::load(path, &[])?.to_refreshed()?)
+    }
+
+    /// Loads the credentials of `config`.
+    pub fn from_config(config: ClusterConfig) -> Result<Self> {
         Ok(Self {
             nodes: config.topology.list_nodes(),
             access: config.load_access()?,
@@ -102,12 +107,32 @@ impl Cluster {
         })
     }
 
+    /// Returns the cluster with the hosts that it has now.
+    pub fn to_refreshed(&self) -> Result<Self> {
+        let config = self.config.to_refreshed()?;
+        Ok(Self {
+            nodes: config.topology.list_nodes(),
+            access: ClusterAccess {
+                seeds: config.topology.list_seeds(),
+                ..self.access.clone()
+            },
+            config,
+        })
+    }
+
+    /// Returns whether `node` is a `tool` worker that serves no controller, because the claims system's limit leaves it no slot.
+    pub fn is_standby(&self, node: &NodeSpec) -> bool {
+        node.kind == TOOL && self.config.count_tool_slots(node) == 0
+    }
+
     /// Asks every member for its status, waiting at most a second.
     pub fn fetch_status(&self) -> Result<ClusterStatus> {
-        let addresses = self.access.seeds.iter().map(|seed| seed.address.as_str());
+        let members = self.nodes.iter().filter(|node| node.kind.is_member());
+        let members = Vec::from_iter(members.map(|node| self.config.topology.build_member(node)));
+        let addresses = members.iter().map(|member| member.address.as_str());
         let mut cluster_status = ClusterStatus::default();
         let statuses = kiln_net::fetch_statuses(addresses, &self.access, STATUS_TIMEOUT)?;
-        for (seed, status) in self.access.seeds.iter().zip(statuses) {
+        for (seed, status) in members.iter().zip(statuses) {
             let status = match status {
                 Ok(status) => status,
                 Err(reason) => {
@@ -128,6 +153,18 @@ impl Cluster {
         Ok(cluster_status)
     }
 
+    /// Waits up to `timeout` for the problems that nodes report while their peers start.
+    pub fn wait_until_healthy(&self, timeout: Duration) -> Result<()> {
+        self.wait_for_nodes(
+            timeout,
+            || Ok(()),
+            |status, node| {
+                status.get_ready_process_id(node).is_some()
+                    && (!node.kind.is_member() || status.list_problems().is_empty())
+            },
+        )
+    }
+
     /// Waits until every node is ready. `check_processes` ends the wait early with an error.
     pub fn wait_until_ready(
         &self,
@@ -136,6 +173,18 @@ impl Cluster {
     ) -> Result<()> {
         self.wait_for_nodes(timeout, check_processes, |status, node| {
             status.get_ready_process_id(node).is_some()
+        })
+    }
+
+    /// Waits until the nodes of `host` are ready.
+    pub fn wait_for_host(
+        &self,
+        host: &str,
+        timeout: Duration,
+        check_processes: impl Fn() -> Result<()>,
+    ) -> Result<()> {
+        self.wait_for_nodes(timeout, check_processes, |status, node| {
+            node.host != host || status.get_ready_process_id(node).is_some()
         })
     }
 
@@ -152,7 +201,7 @@ impl Cluster {
             let pending: Vec<&str> = self
                 .nodes
                 .iter()
-                .filter(|node| !is_ready(&status, node))
+                .filter(|node| !is_ready(&status, node) && !self.is_standby(node))
                 .map(|node| node.name.as_str())
                 .collect();
             if pending.is_empty() {

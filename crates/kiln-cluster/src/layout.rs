@@ -189,6 +189,7 @@ fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
                 .into_iter()
                 .map(|stage| (stage, get_share(count_workers(stage))))
                 .collect(),
+            ..Host::default()
         }
     };
     Ok((0..ZONE_COUNT * machine_count)

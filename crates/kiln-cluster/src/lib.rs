@@ -6,6 +6,7 @@ mod config;
 mod interrupt;
 mod layout;
 mod local;
+mod membership;
 mod placement;
 mod ports;
 mod restart;
@@ -16,14 +17,19 @@ mod usage;
 
 pub use capacity::{Capacity, ResourceRoom, count_failed_calls, count_shed_calls};
 pub use cluster::{Cluster, ClusterStatus};
-pub use config::{AgentSection, ClusterConfig, ModelKind, Override, SharedSettings};
+pub use config::{
+    AgentSection, ClusterConfig, HOSTS_PATH_VARIABLE, ModelKind, Override, SharedSettings,
+};
 pub use layout::{LocalOptions, plan_local_cluster};
 pub use local::LocalCluster;
+pub use membership::{GatewayFormat, HostRecord, HostState, Membership, NodeLoad};
 pub use ports::PortReservation;
 pub use supervisor::{LaunchOptions, Supervisor};
 pub use supervisor_lock::{
     ensure_not_running, ensure_same_file, find_supervisor, get_pid_path, is_file_open,
     list_uninherited_variables,
 };
-pub use topology::{Host, NodeKind, NodeSpec, Port, Share, Topology};
+pub use topology::{
+    Host, HostOptions, NodeKind, NodeSpec, Pool, Port, Presence, Share, Topology, WorkerShare,
+};
 pub use usage::{RoleUsage, Usage, read_cpu_seconds};

@@ -2,15 +2,16 @@
 //!
 //! The process that listens on a block's reservation port owns the whole block.
 
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rand::seq::SliceRandom;
 use rustix::io::FdFlags;
 
 use crate::Host;
-use crate::topology::{PORTS_PER_HOST, RESERVATION_PORT_OFFSET, get_listen_ip};
+use crate::topology::{PORTS_PER_HOST, RESERVATION_PORT_OFFSET};
 
 /// Below the RTP and ephemeral ports, so that no other socket takes a restarting node's port.
 const PORT_RANGE: std::ops::Range<u16> = 2_000..10_000;
@@ -25,23 +26,26 @@ impl PortReservation {
     /// Reserves the ports of the loopback hosts among `hosts`, or only those of `host_name`.
     /// Fails if another cluster has reserved them.
     pub fn reserve_hosts(hosts: &[Host], host_name: Option<&str>) -> Result<Self> {
-        let deadline = Instant::now() + RELEASE_TIMEOUT;
-        let reserve_host = |host: &Host| {
-            let port = host.first_port + RESERVATION_PORT_OFFSET;
-            bind_until(SocketAddr::new(get_listen_ip(&host.address), port), deadline).with_context(|| {
-                format!(
-                    "host {}: `first_port` {} is in use by another cluster; stop that cluster, or choose other ports, as `kiln cluster up --calls C` does",
-                    host.name, host.first_port
-                )
-            })
-        };
         hosts
             .iter()
             .filter(|host| host.is_loopback() && host.has_listeners())
             .filter(|host| host_name.is_none_or(|name| host.name == name))
-            .map(reserve_host)
+            .map(Self::bind_host)
             .collect::<Result<_>>()
             .map(Self)
+    }
+
+    /// Listens on the reservation port of `host`, on which its supervisor serves HTTP.
+    pub fn bind_host(host: &Host) -> Result<TcpListener> {
+        let address = host.get_listen_address(RESERVATION_PORT_OFFSET);
+        bind_until(address, Instant::now() + RELEASE_TIMEOUT).map_err(|error| match error.kind() {
+            ErrorKind::AddrInUse => anyhow!(
+                "host {}: `first_port` {} is in use by another cluster or host; stop that one, or choose other ports, as `kiln cluster up --calls C` does",
+                host.name,
+                host.first_port
+            ),
+            _ => anyhow!("host {}: cannot listen on {address}: {error}", host.name),
+        })
     }
 
     /// Lets child processes inherit the reservation, which then lasts until they exit too.

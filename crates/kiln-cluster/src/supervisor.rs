@@ -16,7 +16,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::placement::{pin_child, set_child_address_layout};
 use crate::supervisor_lock::{acquire_lock, get_pid_path};
 use crate::usage::read_cpu_seconds;
-use crate::{ClusterConfig, NodeKind, NodeSpec, Port};
+use crate::{ClusterConfig, HOSTS_PATH_VARIABLE, NodeKind, NodeSpec, Port};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -210,8 +210,7 @@ impl Supervisor {
 
     /// Starts the missing `expected_nodes` of `config` and asks all others to drain for good, without waiting.
     pub fn set_nodes(&self, config: &ClusterConfig, expected_nodes: Vec<NodeSpec>) {
-        let mut removed_names: BTreeSet<String> =
-            self.lock_state().processes.keys().cloned().collect();
+        let mut removed_names = BTreeSet::from_iter(self.list_names(|node| !node.is_assigned));
         for node in expected_nodes {
             removed_names.remove(&node.name);
             let is_draining = self
@@ -244,11 +243,37 @@ impl Supervisor {
         self.stop_nodes(&removed_names, Signal::USR1, Duration::ZERO);
     }
 
-    /// Makes the members reread the cluster file, and restarts the console.
+    /// Starts the log replicas that are assigned to a pool's host, and stops those that no longer are.
+    pub fn set_assigned_replicas(&self, replicas: Vec<NodeSpec>) {
+        let removed_names = self.list_names(|node| {
+            node.is_assigned && !replicas.iter().any(|other| other.name == node.name)
+        });
+        self.stop_nodes(&removed_names, Signal::TERM, Duration::ZERO);
+        (self.lock_state().processes)
+            .retain(|name, process| process.child.is_some() || !removed_names.contains(name));
+        for node in replicas {
+            if !self.lock_state().processes.contains_key(&node.name) {
+                self.add_node(node, LaunchOptions::default());
+            }
+        }
+    }
+
+    /// Lists the names of the selected nodes, running or not.
+    pub fn list_names(&self, is_selected: impl Fn(&NodeSpec) -> bool) -> Vec<String> {
+        self.list_nodes()
+            .into_iter()
+            .filter(is_selected)
+            .map(|node| node.name)
+            .collect()
+    }
+
+    /// Makes the members and the workers that follow membership reread the cluster file, and restarts the console.
     pub fn reload_nodes(&self) {
+        let has_hosts = self.lock_state().config.hosts_path.is_some();
         for node in self.list_nodes() {
             let signal = match node.kind {
                 NodeKind::Console => Signal::TERM,
+                NodeKind::Worker { .. } if has_hosts => Signal::HUP,
                 kind if kind.is_member() => Signal::HUP,
                 _ => continue,
             };
@@ -276,13 +301,19 @@ impl Supervisor {
         processes.map(|process| process.node.clone()).collect()
     }
 
-    /// Drains the roles one after another, gateways first. A role that takes over `timeout` is killed.
-    pub fn drain_all_nodes(&self, timeout: Duration) {
+    /// Drains the selected nodes role by role, gateways first. A role that takes over `timeout` is killed.
+    pub fn drain_nodes(&self, is_selected: impl Fn(&NodeSpec) -> bool, timeout: Duration) {
         let mut nodes = self.list_nodes();
+        nodes.retain(is_selected);
         nodes.sort_by_key(|node| std::cmp::Reverse(node.kind));
         for group in nodes.chunk_by(|left, right| left.kind.command() == right.kind.command()) {
             let names: Vec<String> = group.iter().map(|node| node.name.clone()).collect();
-            self.stop_nodes(&names, Signal::TERM, timeout);
+            // SIGUSR1 makes the other members forget a gateway or controller as soon as it has exited.
+            let signal = match group[0].kind {
+                NodeKind::Gateway | NodeKind::Controller => Signal::USR1,
+                _ => Signal::TERM,
+            };
+            self.stop_nodes(&names, signal, timeout);
             self.kill_nodes(&names);
         }
     }
@@ -407,6 +438,12 @@ impl Process {
         command
             .args(&self.launch_options.extra_arguments)
             .env("KILN_SUPERVISOR_PID", std::process::id().to_string());
+        command.envs(
+            config
+                .hosts_path
+                .as_ref()
+                .map(|path| (HOSTS_PATH_VARIABLE, path)),
+        );
         // Its own process group keeps Ctrl-C from reaching the child before the supervisor.
         command
             .process_group(0)

@@ -149,7 +149,11 @@ pub fn ensure_same_file(config: &ClusterConfig, host: Option<&str>) -> Result<()
 
 /// Fails if a supervisor on this machine runs the nodes of `host`, or of any host if it is `None`.
 pub fn ensure_not_running(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
-    let all_hosts = config.topology.hosts.iter().filter(|_| host.is_none());
+    let all_hosts = config
+        .get_file_topology()
+        .hosts
+        .iter()
+        .filter(|_| host.is_none());
     let all_hosts = all_hosts.map(|entry| Some(entry.name.as_str()));
     for candidate in all_hosts.chain([host, None]) {
         ensure!(

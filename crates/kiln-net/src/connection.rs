@@ -23,7 +23,13 @@ use crate::tls::has_worker_certificate;
 const MAX_HELLO_BYTES: usize = 1024;
 /// A connection yields to the others after reading this much.
 const READ_BUDGET_BYTES: usize = 4 << 20;
-const WORKER_SERVICES: [Service; 3] = [Service::Worker, Service::Directory, Service::Status];
+/// A supervisor accepts only a host of workers from such a certificate.
+const WORKER_SERVICES: [Service; 4] = [
+    Service::Worker,
+    Service::Directory,
+    Service::Status,
+    Service::Hosts,
+];
 
 /// Returns the limits on one message and on the queued messages of a connection, in bytes.
 pub(crate) fn get_limits(service: Option<Service>) -> (usize, usize) {
@@ -58,7 +64,7 @@ pub(crate) struct Receiver {
     /// This side opened the connection, and the `HelloReply` has not arrived yet.
     pub(crate) is_connecting: bool,
     cluster_id: Option<Arc<ClusterId>>,
-    has_worker_certificate: bool,
+    pub(crate) has_worker_certificate: bool,
     unsent_reply: Option<HelloReply>,
     inbox: Inbox,
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use kiln_protocol::node::{Member, Role, Service};
-use kiln_protocol::{ConnectionId, Timestamp};
+use bytes::Bytes;
+use kiln_protocol::node::{Member, MemberList, Role, Service};
+use kiln_protocol::{ConnectionId, Message, Timestamp};
 use rand::seq::IteratorRandom;
 
 use crate::transport::Transport;
@@ -13,6 +14,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Subscription {
     seeds: Vec<Member>,
     connection: Option<ConnectionId>,
+    source_address: String,
     retry_at: Timestamp,
 }
 
@@ -26,8 +28,23 @@ impl Subscription {
         Self {
             seeds,
             connection: None,
+            source_address: String::new(),
             retry_at,
         }
+    }
+
+    /// Leaves a source that is no longer a seed, because a silent machine closes no connection.
+    pub(crate) fn set_seeds(&mut self, seeds: Vec<Member>, transport: &mut Transport) {
+        let has_source =
+            |seeds: &[Member]| seeds.iter().any(|seed| seed.address == self.source_address);
+        if let Some(connection) = self.connection
+            && has_source(&self.seeds)
+            && !has_source(&seeds)
+        {
+            transport.close(connection);
+        }
+        self.seeds = seeds;
+        self.retry_at = Timestamp::ZERO;
     }
 
     pub(crate) fn get_deadline(&self) -> Timestamp {
@@ -54,9 +71,57 @@ impl Subscription {
                 .iter()
                 .chain(members)
                 .filter(|member| member.role() != Role::Gateway);
-            self.connection = sources
-                .choose(&mut rand::rng())
-                .map(|source| transport.connect(&source.address, Service::Directory));
+            if let Some(source) = sources.choose(&mut rand::rng()) {
+                self.source_address.clone_from(&source.address);
+                self.connection = Some(transport.connect(&source.address, Service::Directory));
+            }
         }
+    }
+}
+
+/// The processes that follow this member's list. Thousands of them are workers, which need only the controllers.
+#[derive(Default)]
+pub(crate) struct Subscribers(Vec<(ConnectionId, bool)>);
+
+impl Subscribers {
+    pub(crate) fn add(
+        &mut self,
+        connection: ConnectionId,
+        role: Role,
+        members: &[Member],
+        transport: &mut Transport,
+    ) {
+        let is_worker = role == Role::Worker;
+        self.0.push((connection, is_worker));
+        transport.send(connection, &build_list(members, is_worker));
+    }
+
+    pub(crate) fn remove(&mut self, connection: ConnectionId) {
+        self.0.retain(|subscriber| subscriber.0 != connection);
+    }
+
+    pub(crate) fn send_change(&self, old: &[Member], new: &[Member], transport: &mut Transport) {
+        for for_workers in [false, true] {
+            let list = build_list(new, for_workers);
+            if list == build_list(old, for_workers) {
+                continue;
+            }
+            let payload = [Bytes::from(list.encode_to_vec())];
+            for (connection, _) in self
+                .0
+                .iter()
+                .filter(|subscriber| subscriber.1 == for_workers)
+            {
+                transport.enqueue_message(*connection, |outbox| outbox.push_parts(&payload));
+            }
+        }
+    }
+}
+
+fn build_list(members: &[Member], for_workers: bool) -> MemberList {
+    let members =
+        (members.iter()).filter(|member| !for_workers || member.role() == Role::Controller);
+    MemberList {
+        members: members.cloned().collect(),
     }
 }

@@ -12,7 +12,7 @@ use kiln_protocol::node::{Member, Role, Service};
 use kiln_protocol::{ConnectionId, Timestamp};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::transport::Transport;
@@ -20,7 +20,7 @@ use crate::transport::Transport;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// A seed is presumed to be up for this long after this node starts.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
-/// A gateway or controller that stays down this long leaves the member list.
+/// A member that stays down this long leaves the member list, unless it is a log replica and a seed.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +104,10 @@ impl Gossip {
             seeds,
             refresh_at: now,
         }
+    }
+
+    pub(crate) fn set_seeds(&mut self, seeds: Vec<Member>) {
+        self.seeds = seeds;
     }
 
     pub(crate) fn get_deadline(&self) -> Timestamp {
@@ -202,14 +206,9 @@ impl Gossip {
     }
 
     fn announce_to_missing_seed(&mut self) {
-        let is_missing = |seed: &&Member| self.iter_active().all(|member| member.name != seed.name);
-        for seed in self
-            .seeds
-            .iter()
-            .filter(is_missing)
-            .cloned()
-            .sample(&mut rand::rng(), 2)
-        {
+        let active_names = FxHashSet::from_iter(self.iter_active().map(|member| &member.name));
+        let missing_seeds = (self.seeds.iter()).filter(|seed| !active_names.contains(&seed.name));
+        for seed in missing_seeds.cloned().sample(&mut rand::rng(), 2) {
             if let Err(error) = self.foca.announce(
                 Identity {
                     member: seed,
@@ -230,8 +229,9 @@ impl Gossip {
                 .map(|member| (member.name.clone(), (member, now))),
         );
         self.known.retain(|_, (member, up_until)| {
-            member.role() == Role::Log
-                || *up_until >= now
+            *up_until >= now
+                || (member.role() == Role::Log
+                    && self.seeds.iter().any(|seed| seed.name == member.name))
                 || (!member.is_down && now - *up_until < REMOVAL_TIMEOUT)
         });
         self.known

@@ -1,10 +1,11 @@
 //! Access to a node from other threads.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
-use kiln_protocol::node::{NodeStatus, Problem};
+use kiln_protocol::node::{Member, NodeStatus, Problem};
 
 /// A certificate is reported this long before it expires.
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(14 * 24);
@@ -15,6 +16,7 @@ pub struct NodeHandle {
     pub(crate) waker: Arc<mio::Waker>,
     pub(crate) is_draining: Arc<AtomicBool>,
     pub(crate) status: Arc<Mutex<NodeStatus>>,
+    pub(crate) new_seeds: Sender<Vec<Member>>,
     pub(crate) certificate_expiry: Option<SystemTime>,
 }
 
@@ -58,6 +60,13 @@ impl NodeHandle {
             }
         }
         status
+    }
+
+    /// Replaces the members through which the node finds the cluster again after a partition.
+    pub fn set_seeds(&self, seeds: Vec<Member>) {
+        if self.new_seeds.send(seeds).is_ok() {
+            self.wake();
+        }
     }
 
     /// Sets the hash of the cluster file that the node reports.

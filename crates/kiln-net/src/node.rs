@@ -1,9 +1,10 @@
 //! A process's connections, with the membership and status services handled for it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 
 use bytes::Bytes;
 use kiln_protocol::ingest::PacketCounts;
@@ -11,7 +12,7 @@ use kiln_protocol::node::{Member, MemberList, NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Message, Timestamp};
 use signal_hook::consts::{SIGTERM, SIGUSR1, SIGUSR2};
 
-use crate::directory::Subscription;
+use crate::directory::{Subscribers, Subscription};
 use crate::gossip::Gossip;
 use crate::transport::{Transport, WAKER_TOKEN};
 use crate::{ClusterAccess, Error, Event, NodeHandle, NodeOptions, Tls, read_clock};
@@ -31,7 +32,8 @@ pub struct Node {
     cluster: ClusterAccess,
     membership: Membership,
     members: Vec<Member>,
-    subscribers: Vec<ConnectionId>,
+    subscribers: Subscribers,
+    new_seeds: mpsc::Receiver<Vec<Member>>,
     handle: NodeHandle,
     /// The latest of SIGUSR1 and SIGUSR2.
     removal_signal: Arc<AtomicUsize>,
@@ -48,13 +50,8 @@ impl Node {
         } = options;
         let mut transport = Transport::new(&member, &cluster)?;
         let membership = match listen {
-            Some(address) if !address.ip().is_loopback() && cluster.tls.is_none() => {
-                return Err(Error::TlsRequired(address));
-            }
             Some(address) => {
-                let bound_address = transport
-                    .listen(address)
-                    .map_err(|cause| Error::Listen { address, cause })?;
+                let bound_address = bind_listener(&mut transport, &cluster, address)?;
                 if member.address.is_empty() {
                     member.address = bound_address.to_string();
                 }
@@ -71,7 +68,9 @@ impl Node {
             process_id: rand::random(),
             ..NodeStatus::default()
         };
+        let (seed_sender, new_seeds) = mpsc::channel();
         let handle = NodeHandle {
+            new_seeds: seed_sender,
             waker: transport.waker.clone(),
             is_draining: Arc::default(),
             certificate_expiry: cluster.tls.as_ref().and_then(Tls::get_expiry),
@@ -86,11 +85,28 @@ impl Node {
             cluster,
             membership,
             members,
-            subscribers: Vec::new(),
+            subscribers: Subscribers::default(),
+            new_seeds,
             handle,
             removal_signal: Arc::default(),
             signal_pipe: None,
         })
+    }
+
+    /// Makes a client accept connections on `address`, without becoming a member.
+    pub fn listen(&mut self, address: SocketAddr) -> Result<SocketAddr, Error> {
+        bind_listener(&mut self.transport, &self.cluster, address)
+    }
+
+    /// Returns whether the peer that opened `connection` has presented a worker's certificate, or
+    /// `None` if the connection is closed.
+    pub fn has_worker_certificate(&self, connection: ConnectionId) -> Option<bool> {
+        Some(
+            self.transport
+                .get_connection(connection)?
+                .receiver
+                .has_worker_certificate,
+        )
     }
 
     /// Makes SIGTERM request a drain, and SIGUSR1 a drain for [removal](Self::is_removed).
@@ -125,7 +141,8 @@ impl Node {
 
     /// The gateways, controllers and log replicas, sorted by name.
     ///
-    /// The list starts as the seeds. A gateway or controller leaves it after a minute down.
+    /// The list starts as the seeds. A member leaves it when it exits after a removal, or after a
+    /// minute down, except for a log replica that is a seed.
     pub fn members(&self) -> &[Member] {
         &self.members
     }
@@ -204,6 +221,14 @@ impl Node {
     /// It reports every socket that is ready, and may return early with no event.
     pub fn poll(&mut self, deadline: Timestamp) -> io::Result<()> {
         let now = read_clock();
+        if let Some(seeds) = self.new_seeds.try_iter().last() {
+            match &mut self.membership {
+                Membership::Gossip(gossip) => gossip.set_seeds(seeds),
+                Membership::Subscription(subscription) => {
+                    subscription.set_seeds(seeds, &mut self.transport)
+                }
+            }
+        }
         let (members, membership_deadline) = match &mut self.membership {
             Membership::Gossip(gossip) => (
                 gossip.run_timers(now, &mut self.transport),
@@ -259,15 +284,12 @@ impl Node {
                 (Service::Gossip, Event::Message { payload, .. }, Membership::Gossip(gossip)) => {
                     gossip.handle_message(&payload)
                 }
-                (Service::Directory, Event::Accepted { .. }, _) => {
-                    self.subscribers.push(connection);
-                    self.transport.send(
-                        connection,
-                        &MemberList {
-                            members: self.members.clone(),
-                        },
-                    );
-                }
+                (Service::Directory, Event::Accepted { hello, .. }, _) => (self.subscribers).add(
+                    connection,
+                    hello.role(),
+                    &self.members,
+                    &mut self.transport,
+                ),
                 (
                     Service::Directory,
                     Event::Message { payload, .. },
@@ -276,9 +298,9 @@ impl Node {
                     Ok(list) => self.set_members(list.members),
                     Err(_) => self.close(connection),
                 },
-                (Service::Directory, Event::Disconnected { .. }, _) => self
-                    .subscribers
-                    .retain(|subscriber| *subscriber != connection),
+                (Service::Directory, Event::Disconnected { .. }, _) => {
+                    self.subscribers.remove(connection)
+                }
                 (Service::Status, Event::Accepted { .. }, _) => {
                     self.transport.send(connection, &self.handle.get_status())
                 }
@@ -294,15 +316,21 @@ impl Node {
         if members == self.members {
             return;
         }
-        let list = MemberList { members };
-        let payload = [Bytes::from(list.encode_to_vec())];
-        for subscriber in &self.subscribers {
-            self.transport
-                .enqueue_message(*subscriber, |outbox| outbox.push_parts(&payload));
-        }
-        self.members = list.members;
+        (self.subscribers).send_change(&self.members, &members, &mut self.transport);
+        self.members = members;
         self.transport.events.push_back(Event::MembersChanged);
     }
+}
+
+fn bind_listener(
+    transport: &mut Transport,
+    cluster: &ClusterAccess,
+    address: SocketAddr,
+) -> Result<SocketAddr, Error> {
+    if !address.ip().is_loopback() && cluster.tls.is_none() {
+        return Err(Error::TlsRequired(address));
+    }
+    (transport.listen(address)).map_err(|cause| Error::Listen { address, cause })
 }
 
 impl Drop for Node {

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kiln_net::Node;
-use kiln_protocol::node::{Role, Service};
+use kiln_protocol::node::Service;
 use kiln_protocol::{ConnectionId, Timestamp};
 
-use crate::subset::{SubsetIndex, select_controllers};
+use crate::subset::Subset;
 use crate::{Model, Worker};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
@@ -27,27 +27,23 @@ struct Link {
 }
 
 pub(crate) struct Dialer {
-    subset_index: SubsetIndex,
+    pub(crate) subset: Subset,
     drain_timeout: Duration,
     /// By controller address.
     links: BTreeMap<String, Link>,
 }
 
 impl Dialer {
-    pub(crate) fn new(subset_index: SubsetIndex, drain_timeout: Duration) -> Self {
+    pub(crate) fn new(drain_timeout: Duration) -> Self {
         Self {
-            subset_index,
+            subset: Subset::default(),
             drain_timeout,
             links: BTreeMap::new(),
         }
     }
 
     pub(crate) fn update_subset(&mut self, now: Timestamp, node: &Node) {
-        let controllers = node
-            .members()
-            .iter()
-            .filter(|member| member.role() == Role::Controller);
-        let subset: BTreeSet<_> = select_controllers(controllers, self.subset_index)
+        let subset: BTreeSet<_> = (self.subset.select_controllers(node.members()))
             .iter()
             .map(|member| &member.address)
             .collect();

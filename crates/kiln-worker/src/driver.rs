@@ -1,6 +1,7 @@
 //! The event loop of a worker process.
 
 use std::io;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use kiln_liveness::{LoopMeter, LoopSample};
@@ -11,7 +12,7 @@ use kiln_protocol::{Message, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::dialer::Dialer;
-use crate::subset::SubsetIndex;
+use crate::subset::Subset;
 use crate::{Model, Worker};
 
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,15 +21,11 @@ const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Index of this worker among those of its stage in its zone. It selects the controllers.
-    pub index_in_zone: usize,
-    /// Number of workers of this stage in the zone. With 1, the worker dials every controller.
-    pub zone_worker_count: usize,
     /// Longest time for which a draining worker waits for its requests to end.
     pub drain_timeout_ms: u64,
-    /// For `tool`: this worker's share of the external system's concurrency limit, which admission plans for.
+    /// Replaces the worker's subset, at the start and whenever the node wakes. Without one, it dials every controller.
     #[serde(skip)]
-    pub external_slot_count: Option<u32>,
+    pub new_subset: Arc<Mutex<Option<Subset>>>,
     /// For `reasoning` and `tool`: the agent that this worker serves, if not version 0 of the default one.
     #[serde(skip)]
     pub agent: Option<AgentDescription>,
@@ -37,10 +34,8 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            index_in_zone: 0,
-            zone_worker_count: 1,
             drain_timeout_ms: 15_000,
-            external_slot_count: None,
+            new_subset: Arc::default(),
             agent: None,
         }
     }
@@ -51,11 +46,7 @@ impl Default for Settings {
 /// A worker's metrics reach the cluster through the load in each message to its controllers.
 pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<()> {
     let drain_timeout = Duration::from_millis(settings.drain_timeout_ms);
-    let subset_index = SubsetIndex {
-        index: settings.index_in_zone,
-        worker_count: settings.zone_worker_count,
-    };
-    let mut dialer = Dialer::new(subset_index, drain_timeout);
+    let mut dialer = Dialer::new(drain_timeout);
     let mut worker = Worker::new(model, rand::random());
     let mut drain_deadline = None;
     let (mut cpu_us, mut next_cpu_sample_at) = (0, Timestamp::ZERO);
@@ -66,6 +57,15 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
     });
     loop {
         let now = read_clock();
+        if let Some(subset) = settings
+            .new_subset
+            .lock()
+            .ok()
+            .and_then(|mut subset| subset.take())
+        {
+            dialer.subset = subset;
+            dialer.update_subset(now, &node);
+        }
         let mut new_connections = Vec::new();
         while let Some(event) = node.next_event() {
             if let Event::Connected { connection, .. } = event {
@@ -94,7 +94,7 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
             let load = message.load.get_or_insert_default();
             load.total_cpu_us = Some(cpu_us);
             load.loop_utilization = loop_utilization.map(|share| share as f32);
-            load.external_slot_count = settings.external_slot_count;
+            load.external_slot_count = dialer.subset.external_slot_count;
             if let Some(index) = new_connections
                 .iter()
                 .position(|other| *other == connection)

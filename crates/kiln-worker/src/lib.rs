@@ -17,5 +17,6 @@ mod worker;
 pub use agent::AgentModel;
 pub use driver::{Settings, run};
 pub use model::{JobEvent, JobId, Model};
+pub use subset::Subset;
 pub use tool::{ToolModel, build_tool_call};
 pub use worker::{Worker, build_failure};

@@ -1,46 +1,69 @@
 //! Deterministic subsetting: which controllers a worker connects to.
 
-use kiln_protocol::node::Member;
+use kiln_protocol::node::{Member, Role};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A worker's index among the workers of its stage in its zone.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SubsetIndex {
-    /// The index, from 0.
-    pub(crate) index: usize,
-    /// The number of such workers.
-    pub(crate) worker_count: usize,
+/// What a worker knows about the other workers, and about the hosts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Subset {
+    /// Identifies this worker.
+    pub key: u64,
+    /// The keys of the workers that divide the controllers among themselves. A worker that is not among them serves none.
+    pub peer_keys: Vec<u64>,
+    /// The controllers of the running hosts, if the worker's supervisor knows them.
+    pub controllers: Option<Vec<Member>>,
+    /// For `tool`: this worker's share of the external system's concurrency limit, which admission plans for.
+    pub external_slot_count: Option<u32>,
 }
 
-/// Selects the fewest controllers in each zone such that the workers of one stage and zone cover
-/// every controller evenly. Controllers that are down are included, so a failure moves no worker.
-pub(crate) fn select_controllers<'a>(
-    controllers: impl IntoIterator<Item = &'a Member>,
-    worker: SubsetIndex,
-) -> Vec<&'a Member> {
-    let mut controllers: Vec<_> = controllers.into_iter().collect();
-    controllers.sort_by_key(|member| (member.zone, &member.name));
-    controllers
-        .chunk_by(|left, right| left.zone == right.zone)
-        .flat_map(|zone| {
-            let worker_count = worker.worker_count.max(1);
-            (match_workers(zone, worker_count).into_iter())
-                .filter(move |(index, _)| *index == worker.index % worker_count)
-                .map(|(_, controller_index)| zone[controller_index])
-        })
-        .collect()
+/// A worker that serves every controller.
+impl Default for Subset {
+    fn default() -> Self {
+        Self {
+            key: 0,
+            peer_keys: vec![0],
+            controllers: None,
+            external_slot_count: None,
+        }
+    }
+}
+
+impl Subset {
+    /// Selects the fewest controllers in each zone such that the workers of one stage and zone cover
+    /// every controller evenly. A controller counts while its host runs or gossip lists it as up, so
+    /// its restart moves no worker. Without the hosts, it counts while `members` lists it.
+    pub(crate) fn select_controllers<'a>(&'a self, members: &'a [Member]) -> Vec<&'a Member> {
+        let listed = (members.iter()).filter(|member| {
+            member.role() == Role::Controller && (self.controllers.is_none() || !member.is_down)
+        });
+        let mut controllers = Vec::from_iter(listed.chain(self.controllers.iter().flatten()));
+        controllers.sort_by_key(|member| (member.zone, &member.name));
+        controllers.dedup_by_key(|member| &member.name);
+        let Some(own_index) = self.peer_keys.iter().position(|key| *key == self.key) else {
+            return Vec::new();
+        };
+        controllers
+            .chunk_by(|left, right| left.zone == right.zone)
+            .flat_map(|zone| {
+                (match_workers(zone, &self.peer_keys).into_iter())
+                    .filter(move |(index, _)| *index == own_index)
+                    .map(|(_, controller_index)| zone[controller_index])
+            })
+            .collect()
+    }
 }
 
 /// Returns `(worker index, controller index)` pairs by rendezvous hashing with bounded loads, so a
-/// controller that joins or leaves moves few workers beyond its own share.
+/// controller or worker that joins or leaves moves few workers beyond its own share.
 ///
 /// Each member of the larger side gets one partner, and the smaller side's loads differ by at most one.
-fn match_workers(controllers: &[&Member], worker_count: usize) -> Vec<(usize, usize)> {
+fn match_workers(controllers: &[&Member], worker_keys: &[u64]) -> Vec<(usize, usize)> {
+    let worker_count = worker_keys.len();
     let mut pairs: Vec<(usize, usize)> = (0..worker_count)
         .flat_map(|worker| (0..controllers.len()).map(move |controller| (worker, controller)))
         .collect();
     pairs.sort_by_cached_key(|&(worker, controller)| {
-        xxh3_64_with_seed(controllers[controller].name.as_bytes(), worker as u64)
+        xxh3_64_with_seed(controllers[controller].name.as_bytes(), worker_keys[worker])
     });
     let mut is_matched = vec![false; worker_count.max(controllers.len())];
     let mut loads = vec![0; worker_count.min(controllers.len())];
@@ -69,47 +92,84 @@ mod tests {
 
     use super::*;
 
+    fn build_controllers(count: u32, zone_count: u32) -> Vec<Member> {
+        let build = |index| Member {
+            name: format!("controller-{index}"),
+            role: Role::Controller.into(),
+            zone: index % zone_count,
+            ..Default::default()
+        };
+        (0..count).map(build).collect()
+    }
+
+    fn select_members(
+        key: u64,
+        peer_keys: std::ops::Range<u64>,
+        members: &[Member],
+    ) -> Vec<Member> {
+        let subset = Subset {
+            key,
+            peer_keys: peer_keys.collect(),
+            ..Subset::default()
+        };
+        subset
+            .select_controllers(members)
+            .into_iter()
+            .cloned()
+            .collect()
+    }
+
     #[test]
     fn most_workers_keep_their_controller_when_another_leaves() {
-        let controllers: [_; 8] = std::array::from_fn(|index| Member {
-            name: format!("controller-{index}"),
-            ..Default::default()
-        });
-        let worker_count = 120;
-        let moved_count = (0..worker_count)
-            .map(|index| SubsetIndex {
-                index,
-                worker_count,
-            })
-            .filter(|worker| {
-                select_controllers(&controllers, *worker)
-                    != select_controllers(&controllers[1..], *worker)
+        let controllers = build_controllers(8, 1);
+        let moved_count = (0..120)
+            .filter(|&key| {
+                select_members(key, 0..120, &controllers)
+                    != select_members(key, 0..120, &controllers[1..])
             })
             .count();
         assert!((15..=30).contains(&moved_count), "{moved_count}");
     }
 
     #[test]
+    fn most_workers_keep_their_controller_when_other_workers_leave() {
+        let controllers = build_controllers(8, 1);
+        let moved_count = (10..120)
+            .filter(|&key| {
+                select_members(key, 0..120, &controllers)
+                    != select_members(key, 10..120, &controllers)
+            })
+            .count();
+        assert!(moved_count <= 20, "{moved_count}");
+    }
+
+    #[test]
+    fn controller_is_served_while_its_host_runs_or_gossip_lists_it_as_up() {
+        let mut members = build_controllers(4, 1);
+        let subset = Subset {
+            controllers: Some(members[..2].to_vec()),
+            ..Subset::default()
+        };
+        (members[1].is_down, members[3].is_down) = (true, true);
+        let mut names = Vec::from_iter(
+            subset
+                .select_controllers(&members[1..])
+                .into_iter()
+                .map(|member| member.name.as_str()),
+        );
+        names.sort_unstable();
+        assert_eq!(names, ["controller-0", "controller-1", "controller-2"]);
+    }
+
+    #[test]
     fn every_controller_gets_an_even_share_of_workers() {
         for controller_count in 1..20 {
-            let controllers: Vec<_> = (0..controller_count)
-                .map(|index| Member {
-                    name: format!("controller-{index}"),
-                    zone: index % 3,
-                    ..Default::default()
-                })
-                .collect();
+            let controllers = build_controllers(controller_count, 3);
             for worker_count in 1..20 {
                 let mut counts = BTreeMap::new();
-                for index in 0..worker_count {
-                    for member in select_controllers(
-                        &controllers,
-                        SubsetIndex {
-                            index,
-                            worker_count,
-                        },
-                    ) {
-                        *counts.entry((member.zone, &member.name)).or_insert(0_u32) += 1;
+                for key in 0..worker_count {
+                    for member in select_members(key, 0..worker_count, &controllers) {
+                        *counts.entry((member.zone, member.name)).or_insert(0_u32) += 1;
                     }
                 }
                 assert_eq!(counts.len(), controllers.len());

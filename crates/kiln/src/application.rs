@@ -1,9 +1,7 @@
 //! The agent that a binary is built with.
 
-use std::num::NonZeroU16;
-
 use anyhow::{Context, Result};
-use kiln_agent::{AnyAgent, Dialogue, StreamingAgent, Toolbox};
+use kiln_agent::{AnyAgent, ConcurrencyLimit, Dialogue, StreamingAgent, Toolbox};
 use kiln_text::{CallerBuilder, TestSystem};
 use serde::de::DeserializeOwned;
 
@@ -15,7 +13,7 @@ pub struct ToolBackend {
     /// `claims.token`: its bearer token.
     pub token: Option<String>,
     /// This worker's share of the system's concurrency limit.
-    pub max_in_flight: NonZeroU16,
+    pub max_in_flight: ConcurrencyLimit,
 }
 
 type ToolboxBuilder<'a> = dyn Fn(Option<ToolBackend>, &toml::Table) -> Result<Toolbox> + 'a;

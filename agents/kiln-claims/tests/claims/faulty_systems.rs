@@ -1,6 +1,7 @@
 //! The tools and the conformance checks against claims systems that are slow or break the rules.
 
 use std::collections::HashMap;
+use std::num::NonZeroU16;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -98,7 +99,7 @@ async fn slow_request_gets_no_hedge_over_the_limit_and_a_waiting_payout_follows_
         PAYMENT
     })
     .await;
-    let max_in_flight = 2.try_into().unwrap();
+    let max_in_flight = NonZeroU16::new(2).unwrap().into();
     let toolbox = build_toolbox(ToolSettings {
         url,
         max_in_flight,
@@ -279,7 +280,7 @@ async fn sent_note_keeps_its_permit_after_its_attempt_has_ended() {
     .await;
     let toolbox = build_toolbox(ToolSettings {
         url,
-        max_in_flight: 2.try_into().unwrap(),
+        max_in_flight: NonZeroU16::new(2).unwrap().into(),
         ..Default::default()
     })
     .unwrap();

@@ -89,7 +89,7 @@ impl TestServer {
         let settings = ToolSettings {
             url: self.url.clone(),
             token: Some(TOKEN.into()),
-            max_in_flight: max_in_flight.try_into().unwrap(),
+            max_in_flight: std::num::NonZeroU16::new(max_in_flight).unwrap().into(),
         };
         let toolbox = build_toolbox(settings).unwrap();
         let invocations = (0..lookup_count).map(|index| {

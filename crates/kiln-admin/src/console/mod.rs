@@ -90,9 +90,10 @@ impl Console {
             .cluster
             .get_or_init(|| cluster.access.clone());
         self.spawn_job("overview", SAMPLE_INTERVAL, move |console| {
+            let cluster = cluster.to_refreshed().map_err(std::io::Error::other)?;
             let status = cluster.fetch_status().map_err(std::io::Error::other)?;
             console.overview.lock().add_sample(
-                cluster.config.settings.calls,
+                cluster.config.compute_rating(),
                 &cluster.nodes,
                 status,
                 std::time::Instant::now(),

@@ -1,5 +1,6 @@
 //! Hashes of the settings, which show that hosts differ or that a node runs with old ones.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::Result;
@@ -20,7 +21,8 @@ pub(crate) struct StartupSettings {
     public_ip: Option<IpAddr>,
     /// `None` for a worker.
     pub listen_address: Option<SocketAddr>,
-    /// A worker's index and the number of its stage's workers in its zone, which select its controllers.
+    /// A worker's index and the number of its stage's workers in its zone, which select its
+    /// controllers unless its supervisor follows membership.
     worker_subset: Option<[u32; 2]>,
 }
 
@@ -28,12 +30,16 @@ impl StartupSettings {
     /// `digest` is the startup digest of the node's kind.
     pub fn new(config: &ClusterConfig, node: &NodeSpec, digest: String) -> Self {
         let has_listener = !matches!(node.kind, NodeKind::Worker { .. });
-        let share = config.topology.compute_share(node);
+        let is_live = config.get_hosts_path(&node.host).exists();
+        let zone_worker_count = config.topology.count_nodes(node.kind, Some(node.zone));
+        let declared_host = config.get_file_topology().find_host(&node.host);
         Self {
             digest,
-            public_ip: node.public_ip.filter(|_| node.kind == NodeKind::Gateway),
+            public_ip: (declared_host.and_then(|host| host.public_ip))
+                .filter(|_| node.kind == NodeKind::Gateway),
             zone: node.zone,
-            worker_subset: (!has_listener).then_some([share.index_in_zone, share.zone_peer_count]),
+            worker_subset: (!has_listener && !is_live)
+                .then_some([node.index_in_zone, zone_worker_count]),
             host_address: if has_listener {
                 node.host_address.clone()
             } else {
@@ -50,6 +56,24 @@ impl ClusterConfig {
         let mut table = self.build_table()?;
         table.remove("data_directory");
         Ok(xxh3_64(table.to_string().as_bytes()) as u32)
+    }
+
+    /// Hashes each top-level key on which the hosts of a cluster must agree.
+    pub(crate) fn compute_setting_digests(&self) -> Result<BTreeMap<String, u32>> {
+        // The handshake checks the archive and the certificates. A host announces its own nodes.
+        const UNSHARED_KEYS: [&str; 6] = [
+            "archive",
+            "calls",
+            "data_directory",
+            "discovery",
+            "pool",
+            "tls_directory",
+        ];
+        let table = Table::try_from(&self.settings)?.into_iter();
+        let shared = table.filter(|(key, _)| !UNSHARED_KEYS.contains(&key.as_str()));
+        Ok(shared
+            .map(|(key, value)| (key, xxh3_64(value.to_string().as_bytes()) as u32))
+            .collect())
     }
 
     /// Hashes all settings, with what their paths lead to on this host.
@@ -73,12 +97,17 @@ impl ClusterConfig {
         if is_read_at_startup(kind, "claims") {
             hasher.update(&self.settings.get_claims_concurrency_limit().to_le_bytes());
             let tool = NodeKind::Worker { stage: Stage::Tool };
-            hasher.update(&self.topology.count_nodes(tool, None).to_le_bytes());
+            hasher.update(
+                &self
+                    .get_file_topology()
+                    .count_nodes(tool, None)
+                    .to_le_bytes(),
+            );
             hasher.update(self.get_claims_url().unwrap_or_default().as_bytes());
         }
         if kind == NodeKind::Gateway && self.has_direct_stream_copies() {
             for node in self
-                .topology
+                .get_file_topology()
                 .list_nodes()
                 .iter()
                 .filter(|node| node.kind == kind)
@@ -162,7 +191,7 @@ fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
     match key {
         // The supervisor restarts it at every reload.
         _ if kind == Console => false,
-        "calls" | "host" | "console" => false,
+        "calls" | "host" | "pool" | "discovery" | "console" => false,
         "gateway" => kind == Gateway,
         "agent" => matches!(
             kind,

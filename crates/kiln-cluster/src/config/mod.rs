@@ -11,13 +11,15 @@ use toml::Table;
 
 pub use self::agents::AgentSection;
 pub(crate) use self::digest::StartupSettings;
+pub use self::hosts::HOSTS_PATH_VARIABLE;
 pub use self::overrides::Override;
 pub use self::settings::{ModelKind, SharedSettings};
-use crate::Topology;
+use crate::{NodeKind, Topology};
 
 mod agents;
 mod cluster_id;
 mod digest;
+mod hosts;
 mod overrides;
 mod settings;
 
@@ -47,6 +49,10 @@ pub struct ClusterConfig {
     pub settings: SharedSettings,
     /// Which hosts exist.
     pub topology: Topology,
+    /// The file's own hosts, once `topology` follows membership.
+    pub file_topology: Option<Topology>,
+    /// Where this host's supervisor saves the hosts that it knows.
+    pub hosts_path: Option<PathBuf>,
     /// The command line's changes to the file, which a reload applies again.
     pub overrides: Vec<Override>,
     /// The absolute path from which it was loaded, with its symbolic links.
@@ -94,7 +100,7 @@ impl ClusterConfig {
     /// Returns the file's contents.
     fn build_table(&self) -> Result<Table> {
         let mut table = Table::try_from(&self.settings)?;
-        table.extend(Table::try_from(&self.topology)?);
+        table.extend(Table::try_from(self.get_file_topology())?);
         Ok(table)
     }
 
@@ -113,10 +119,13 @@ impl ClusterConfig {
 
     /// Checks the top-level keys and the hosts. Each role checks its own section.
     pub fn validate(&self) -> Result<()> {
-        (self.settings.validate())
-            .and_then(|()| self.topology.validate())
-            .and_then(|()| self.ensure_tls())
-            .with_context(|| self.path.display().to_string())
+        let topology = self.get_file_topology();
+        (self
+            .settings
+            .validate(topology.count_nodes(NodeKind::Controller, None) > 0))
+        .and_then(|()| topology.validate(&self.settings.pools))
+        .and_then(|()| self.ensure_tls())
+        .with_context(|| self.path.display().to_string())
     }
 
     fn ensure_tls(&self) -> Result<()> {

@@ -33,6 +33,9 @@ pub struct SharedSettings {
     pub worker: Table,
     #[serde(rename = "agent", skip_serializing_if = "BTreeMap::is_empty")]
     pub agents: BTreeMap<String, super::AgentSection>,
+    #[serde(rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
+    pub pools: BTreeMap<String, crate::Pool>,
+    pub discovery: Option<String>,
     pub claims: ClaimsEndpoint,
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub claims_server: Table,
@@ -75,16 +78,30 @@ impl SharedSettings {
 
     /// Returns the number of concurrent requests that the claims system accepts.
     pub fn get_claims_concurrency_limit(&self) -> u32 {
-        let server_limit = (self.claims_server.get("max_in_flight"))
-            .and_then(|limit| limit.as_integer()?.try_into().ok());
-        (self.claims.max_in_flight.or(server_limit)).unwrap_or(self.calls.div_ceil(10).max(4))
+        (self.find_stated_claims_limit()).unwrap_or(self.calls.div_ceil(10).max(4))
     }
 
-    pub(super) fn validate(&self) -> Result<()> {
+    fn find_stated_claims_limit(&self) -> Option<u32> {
+        let server_limit = (self.claims_server.get("max_in_flight"))
+            .and_then(|limit| limit.as_integer()?.try_into().ok());
+        self.claims.max_in_flight.or(server_limit)
+    }
+
+    pub(super) fn validate(&self, has_declared_controllers: bool) -> Result<()> {
         ensure!(
-            self.calls > 0,
+            self.calls > 0 || !(has_declared_controllers || self.pools.is_empty()),
             "`calls`: the rated capacity is required and must be at least 1"
         );
+        for (name, pool) in &self.pools {
+            pool.validate(name)?;
+        }
+        ensure!(
+            self.pools.is_empty() || self.find_stated_claims_limit().is_some(),
+            "`claims.max_in_flight`: required with pools, because the claims system does not grow with the cluster"
+        );
+        if let Some(text) = &self.discovery {
+            crate::membership::parse_discovery(text)?;
+        }
         if let Some(url) = &self.claims.url {
             ensure!(
                 url.starts_with("http://") || url.starts_with("https://"),

@@ -1,14 +1,15 @@
 //! One machine: its nodes and their ports.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, ensure};
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::{Role, Stage};
 use serde::{Deserialize, Serialize};
 
-use super::node::{NodeKind, get_listen_ip};
+use super::node::{NodeKind, format_address, get_listen_ip};
+use crate::membership::{HostRecord, HostState};
 
 // Each role has a fixed range in a host's ports, so adding a node moves no other node.
 pub(crate) const PORTS_PER_HOST: u16 = 100;
@@ -18,12 +19,14 @@ pub(crate) const MAX_GATEWAYS_PER_HOST: u16 = 12;
 const LOG_PORT_OFFSET: u16 = 20;
 const CLAIMS_PORT_OFFSET: u16 = 36;
 const CONSOLE_PORT_OFFSET: u16 = 37;
+pub(crate) const MEMBERSHIP_PORT_OFFSET: u16 = 38;
+/// Also the supervisor's HTTP port.
 pub(crate) const RESERVATION_PORT_OFFSET: u16 = 39;
 const GATEWAY_PORT_OFFSET: u16 = 40;
 const MAX_WORKERS_PER_STAGE: u32 = 10_000;
 
 /// One machine and its share of the nodes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
 pub struct Host {
@@ -45,6 +48,23 @@ pub struct Host {
     pub console: bool,
     #[serde(default)]
     pub workers: BTreeMap<Stage, u32>,
+    /// What membership knows about it.
+    #[serde(skip)]
+    pub presence: Presence,
+}
+
+/// What membership knows about a host.
+#[derive(Clone, Debug, Default)]
+pub enum Presence {
+    /// It is in the file, and this process does not follow membership.
+    #[default]
+    Assumed,
+    /// It is in the file, and has not been heard from. An earlier release may run it.
+    Unknown,
+    /// It is in the file, which defines its nodes, and has announced itself.
+    Declared(HostRecord),
+    /// It is not in the file.
+    Discovered(HostRecord),
 }
 
 pub(crate) const fn get_default_first_port() -> u16 {
@@ -57,12 +77,54 @@ impl Host {
         get_listen_ip(&self.address).is_loopback()
     }
 
-    pub(crate) fn has_listeners(&self) -> bool {
+    /// Returns what the host has announced.
+    pub fn get_record(&self) -> Option<&HostRecord> {
+        match &self.presence {
+            Presence::Assumed | Presence::Unknown => None,
+            Presence::Declared(record) | Presence::Discovered(record) => Some(record),
+        }
+    }
+
+    /// Returns the host's state, or `None` if it is unknown.
+    pub fn get_state(&self) -> Option<HostState> {
+        match self.presence {
+            Presence::Assumed => Some(HostState::Up),
+            _ => self.get_record().map(HostRecord::state),
+        }
+    }
+
+    /// Returns what the host has announced, if it belongs to a pool.
+    pub fn get_pool_record(&self) -> Option<&HostRecord> {
+        self.get_record().filter(|record| record.pool.is_some())
+    }
+
+    /// Returns the `host:port` at which other supervisors reach this host's.
+    pub(crate) fn get_membership_address(&self) -> String {
+        format_address(&self.address, self.first_port + MEMBERSHIP_PORT_OFFSET)
+    }
+
+    /// Returns the `host:port` of the supervisor's HTTP endpoint.
+    pub fn get_http_address(&self) -> String {
+        format_address(&self.address, self.first_port + RESERVATION_PORT_OFFSET)
+    }
+
+    pub(crate) fn get_listen_address(&self, port_offset: u16) -> SocketAddr {
+        SocketAddr::new(get_listen_ip(&self.address), self.first_port + port_offset)
+    }
+
+    /// Returns whether the host accepts connections. One with only workers needs no port and no node certificate.
+    pub fn has_listeners(&self) -> bool {
+        self.get_record()
+            .is_some_and(|record| record.log_replica_count > 0)
+            || self.has_listening_nodes()
+    }
+
+    fn has_listening_nodes(&self) -> bool {
         self.iter_nodes()
             .any(|(kind, ..)| kind.role() != Role::Worker)
     }
 
-    pub(super) fn count_nodes(&self, kind: NodeKind) -> u32 {
+    pub(crate) fn count_nodes(&self, kind: NodeKind) -> u32 {
         match kind {
             NodeKind::ClaimsServer => self.claims_server.into(),
             NodeKind::Log { group } => self.log_groups.contains(&group).into(),
@@ -75,13 +137,21 @@ impl Host {
 
     /// Yields each node's kind, the index in its name and its port offset.
     pub(super) fn iter_nodes(&self) -> impl Iterator<Item = (NodeKind, u32, u16)> {
-        let logs = (0..).zip(&self.log_groups).map(|(index, &group)| {
-            (
-                NodeKind::Log { group },
-                group.into(),
-                LOG_PORT_OFFSET + 2 * index,
-            )
-        });
+        let assigned = self
+            .get_record()
+            .into_iter()
+            .flat_map(|record| &record.assigned_replicas);
+        let assigned = assigned.map(|(&index, &group)| (index as u16, group as u16));
+        let logs = (0..)
+            .zip(self.log_groups.iter().copied())
+            .chain(assigned)
+            .map(|(index, group)| {
+                (
+                    NodeKind::Log { group },
+                    group.into(),
+                    LOG_PORT_OFFSET + 2 * index,
+                )
+            });
         let controllers =
             (0..self.controllers).map(|index| (NodeKind::Controller, index.into(), 2 * index));
         let gateways = (0..self.gateways).map(|index| {
@@ -108,13 +178,7 @@ impl Host {
     }
 
     /// An error starts with the key's name and its closing backtick.
-    pub(super) fn validate(&self) -> Result<()> {
-        let is_valid_name = |name: &str| {
-            !name.is_empty()
-                && name
-                    .bytes()
-                    .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
-        };
+    pub(crate) fn validate(&self) -> Result<()> {
         ensure!(
             is_valid_name(&self.name),
             "name`: {:?} must consist of letters, digits, `-`, `_` and `.`",
@@ -157,4 +221,9 @@ impl Host {
         );
         Ok(())
     }
+}
+
+pub(crate) fn is_valid_name(name: &str) -> bool {
+    !name.is_empty()
+        && (name.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
 }

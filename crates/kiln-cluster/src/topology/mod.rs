@@ -4,23 +4,30 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
-use kiln_protocol::node::Member;
+use kiln_protocol::node::{Member, Role};
 use serde::{Deserialize, Serialize};
 
-pub use self::host::Host;
+pub use self::host::{Host, Presence};
 pub(crate) use self::host::{
-    MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST, PORTS_PER_HOST,
-    RESERVATION_PORT_OFFSET, get_default_first_port,
+    MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST, MEMBERSHIP_PORT_OFFSET,
+    PORTS_PER_HOST, RESERVATION_PORT_OFFSET, get_default_first_port, is_valid_name,
 };
-pub(crate) use self::node::get_listen_ip;
+pub(crate) use self::node::format_address;
 pub use self::node::{NodeKind, NodeSpec, Port};
-pub use self::share::Share;
+pub use self::pool::{HostOptions, Pool};
+pub(crate) use self::share::TOOL;
+pub use self::share::{Share, WorkerShare};
+use crate::membership::{HostRecord, HostState};
 
 mod host;
 mod node;
+mod pool;
 mod share;
 
-/// The hosts of a cluster file.
+/// The number of the first log group that pools form.
+const FIRST_POOL_GROUP: u16 = 1024;
+
+/// The hosts of a cluster: those of its file first, then those that have joined.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Topology {
@@ -40,9 +47,18 @@ impl Topology {
 
     /// Like [`Self::list_nodes`], without the memory for thousands of workers.
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeSpec> {
+        self.iter_selected_nodes(|_| true)
+    }
+
+    /// Yields the nodes whose kind is selected, and builds no other node's name.
+    pub fn iter_selected_nodes(
+        &self,
+        is_selected: impl Fn(NodeKind) -> bool,
+    ) -> impl Iterator<Item = NodeSpec> {
         let mut counts = BTreeMap::<(u32, NodeKind), u32>::new();
         let hosts = self.hosts.iter();
         let nodes = hosts.flat_map(|host| host.iter_nodes().map(move |node| (host, node)));
+        let nodes = nodes.filter(move |(_, (kind, ..))| is_selected(*kind));
         nodes.map(move |(host, (kind, index, port_offset))| {
             let role = if let NodeKind::Worker { stage } = kind {
                 stage.name()
@@ -56,6 +72,8 @@ impl Topology {
                 kind,
                 host: host.name.clone(),
                 zone: host.zone,
+                index,
+                is_assigned: matches!(kind, NodeKind::Log { group } if !host.log_groups.contains(&group)),
                 index_in_zone: *count - 1,
                 host_address: host.address.clone(),
                 public_ip: host.public_ip,
@@ -88,11 +106,44 @@ impl Topology {
 
     /// Lists the gateways, controllers and log replicas, through which a node finds the cluster.
     pub fn list_seeds(&self) -> Vec<Member> {
-        let members = self.iter_nodes().filter(|node| node.kind.is_member());
+        let is_absent = |host: &&Host| host.get_state().is_some_and(|state| !state.is_running());
+        let absent_hosts =
+            BTreeSet::from_iter(self.hosts.iter().filter(is_absent).map(|host| &host.name));
+        // Readers and writers know a declared log group from the seeds, also while it is down.
+        let is_seed = |node: &NodeSpec| {
+            !absent_hosts.contains(&node.host)
+                || (node.kind.role() == Role::Log && !node.is_assigned)
+        };
+        let members = self.iter_members().filter(is_seed);
         members.map(|node| self.build_member(&node)).collect()
     }
 
-    /// Lists the log groups in ascending order.
+    /// Yields the gateways, controllers and log replicas.
+    pub fn iter_members(&self) -> impl Iterator<Item = NodeSpec> {
+        self.iter_selected_nodes(NodeKind::is_member)
+    }
+
+    /// Returns these hosts with what `records` say about them, and the other hosts of `records` that have not left.
+    pub(crate) fn merge_records(&self, records: &[HostRecord]) -> Self {
+        let mut records = BTreeMap::from_iter(records.iter().map(|record| (&record.name, record)));
+        let mut topology = self.clone();
+        for host in &mut topology.hosts {
+            host.presence = match records.remove(&host.name) {
+                Some(record) => {
+                    host.public_ip = record.parse_public_ip().or(host.public_ip);
+                    Presence::Declared(record.clone())
+                }
+                None => Presence::Unknown,
+            };
+        }
+        let discovered = records
+            .into_values()
+            .filter(|record| record.state() != HostState::Left);
+        topology.hosts.extend(discovered.map(HostRecord::to_host));
+        topology
+    }
+
+    /// Lists the declared log groups in ascending order.
     pub fn list_log_groups(&self) -> BTreeSet<u16> {
         let groups = self.hosts.iter().flat_map(|host| &host.log_groups);
         groups.copied().collect()
@@ -114,7 +165,7 @@ impl Topology {
         Some(format!("http://{}", server.get_address(Port::Main)))
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    pub(crate) fn validate(&self, pools: &BTreeMap<String, Pool>) -> Result<()> {
         let mut replica_zones = BTreeMap::<u16, Vec<u32>>::new();
         let mut names = BTreeSet::new();
         for (index, host) in self.hosts.iter().enumerate() {
@@ -139,14 +190,19 @@ impl Topology {
                 .for_each(|group| replica_zones.entry(*group).or_default().push(host.zone));
         }
         ensure!(
-            self.hosts.iter().any(|host| host.controllers > 0),
-            "`host.controllers`: the cluster has no controller"
+            self.hosts.iter().any(|host| host.controllers > 0)
+                || pools.values().any(|pool| pool.controllers > 0),
+            "`host.controllers`: no host or pool has a controller"
         );
         ensure!(
-            !replica_zones.is_empty(),
-            "`host.log_groups`: the cluster has no log group"
+            !replica_zones.is_empty() || pools.values().any(|pool| pool.log_replicas > 0),
+            "`host.log_groups`: no host has a log group, and no pool has `log_replicas`"
         );
         for (group, mut zones) in replica_zones {
+            ensure!(
+                pools.is_empty() || group < FIRST_POOL_GROUP,
+                "`host.log_groups`: group {group} is reserved, because the pools' groups start at {FIRST_POOL_GROUP}"
+            );
             zones.sort_unstable();
             ensure!(
                 zones == [0, 1, 2],

@@ -69,6 +69,10 @@ pub struct NodeSpec {
     pub host: String,
     /// The zone of its host.
     pub zone: u32,
+    /// The index in its name.
+    pub index: u32,
+    /// It is a log replica of a pool's host, which runs for as long as its group is assigned to the host.
+    pub is_assigned: bool,
     /// Its index among the zone's nodes of the same kind.
     pub index_in_zone: u32,
     /// The address of its host.
@@ -81,10 +85,14 @@ pub struct NodeSpec {
 impl NodeSpec {
     /// Returns the `host:port` at which others reach `port`.
     pub fn get_address(&self, port: Port) -> String {
-        let port = self.first_port + port as u16;
-        match self.host_address.parse() {
-            Ok(ip) => SocketAddr::new(ip, port).to_string(),
-            Err(_) => format!("{}:{port}", self.host_address),
+        format_address(&self.host_address, self.first_port + port as u16)
+    }
+
+    /// Returns the `host:port` at which carriers reach `port`.
+    pub fn get_public_address(&self, port: Port) -> String {
+        match self.public_ip {
+            Some(ip) => SocketAddr::new(ip, self.first_port + port as u16).to_string(),
+            None => self.get_address(port),
         }
     }
 
@@ -94,6 +102,13 @@ impl NodeSpec {
             get_listen_ip(&self.host_address),
             self.first_port + port as u16,
         )
+    }
+}
+
+pub(crate) fn format_address(host: &str, port: u16) -> String {
+    match host.parse() {
+        Ok(ip) => SocketAddr::new(ip, port).to_string(),
+        Err(_) => format!("{host}:{port}"),
     }
 }
 

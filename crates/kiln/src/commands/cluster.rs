@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiln_cluster::{
-    Cluster, ClusterConfig, Host, LocalOptions, ModelKind, NodeSpec, Override, PortReservation,
-    Supervisor, ensure_not_running, ensure_same_file, find_supervisor, plan_local_cluster,
+    Cluster, ClusterConfig, Host, HostOptions, LocalOptions, ModelKind, NodeSpec, Override,
+    PortReservation, Supervisor, ensure_not_running, ensure_same_file, find_supervisor,
+    plan_local_cluster,
 };
 use rustix::process::{Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -18,17 +19,16 @@ use super::{ConfigArgument, LOCAL_CONFIG_PATH};
 use crate::nodes::{check_settings, speech};
 
 const DEFAULT_CALLS: u32 = 100;
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long each role may take to hand its calls to other hosts.
-const HOST_DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same when the whole cluster stops, so that no node is left to take a call.
+/// How long each role may take to drain when the whole cluster stops, so that no node is left to take a call.
 const CLUSTER_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
-    /// Act on this host's share of the nodes [default: every node]
+    /// Act on this host's share of the nodes [default: every node; on a pool's host, the machine's name]
     #[arg(long, value_name = "NAME", env = "KILN_HOST", global = true)]
     host: Option<String>,
     #[command(subcommand)]
@@ -47,8 +47,10 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Run the nodes in the foreground, for a service manager
+    /// Run the nodes in the foreground, for a service manager; SIGTERM drains them and leaves the cluster
     Run {
+        #[command(flatten)]
+        host_options: HostOptions,
         /// The parent process has passed its port reservation to this one
         #[arg(long, hide = true)]
         inherits_ports: bool,
@@ -87,6 +89,8 @@ struct UpArguments {
     /// Do not wait until the cluster is ready, as when other hosts start later
     #[arg(long)]
     no_wait: bool,
+    #[command(flatten)]
+    host_options: HostOptions,
 }
 
 pub(crate) fn run(
@@ -96,10 +100,31 @@ pub(crate) fn run(
         command,
     }: Arguments,
 ) -> Result<ExitCode> {
+    let host = match host {
+        None if acts_on_pool_host(&command, &config) => Some(read_machine_name()),
+        host => host,
+    };
     let host = host.as_deref();
-    let load_checked = || {
-        let cluster = load_cluster(config.find_path()?, host)?;
-        check_settings(&cluster.config).map(|()| cluster)
+    let load_checked = |host_options: &HostOptions| {
+        let config = ClusterConfig::load(config.find_path()?, &[])?;
+        match host {
+            Some(name) => config
+                .with_own_host(name, host_options)
+                .and_then(|own| check_settings(&own))?,
+            None => {
+                ensure!(
+                    host_options.public_ip.is_none(),
+                    "--public-ip belongs to one host, so it needs --host"
+                );
+                ensure!(
+                    config.settings.pools.is_empty(),
+                    "{} has pools: pass --pool and --zone, or --host",
+                    config.path.display()
+                );
+                check_settings(&config)?
+            }
+        }
+        Cluster::from_config(config)
     };
     match command {
         Command::Up(arguments) => {
@@ -107,27 +132,72 @@ pub(crate) fn run(
                 None => write_local_config(&arguments)?,
                 Some(_) => None,
             };
-            start_in_background(&load_checked()?, host, new_ports, arguments.no_wait)?;
+            start_in_background(
+                &load_checked(&arguments.host_options)?,
+                host,
+                new_ports,
+                &arguments,
+            )?;
         }
         Command::Down => stop_cluster(&ClusterConfig::load_unchecked(config.find_path()?)?, host)?,
         Command::Status { json } => {
             return print_status(&load_cluster(config.find_path()?, host)?, host, json);
         }
-        Command::Run { inherits_ports } => supervise_nodes(&load_checked()?, host, inherits_ports)?,
+        Command::Run {
+            host_options,
+            inherits_ports,
+        } => {
+            let cluster = load_checked(&host_options)?;
+            match host {
+                Some(name) => super::host::supervise_host(cluster.config, name, &host_options)?,
+                None => supervise_all_hosts(&cluster, inherits_ports)?,
+            }
+        }
         // The host's supervisor shows that `--host` is valid, even if the file no longer has it.
         Command::Reload => reload_cluster(&Cluster::load(config.find_path()?)?, host)?,
         Command::Restart => {
-            let cluster = load_checked()?;
+            let cluster = load_cluster(config.find_path()?, host)?;
+            check_settings(&cluster.config)?;
             ensure_same_file(&cluster.config, host)?;
             check_node_environment(&cluster.config, host)?;
             cluster.restart_nodes(host, print_restart)?
         }
-        Command::Check => println!("{} is valid.", load_checked()?.config.path.display()),
+        Command::Check => {
+            let config = ClusterConfig::load(config.find_path()?, &[])?;
+            config.load_access()?;
+            if let Some(name) = host.filter(|_| config.settings.pools.is_empty()) {
+                config.build_host_record(name, &HostOptions::default())?;
+            }
+            check_settings(&config)?;
+            println!("{} is valid.", config.path.display());
+        }
         Command::Certificates { output_directory } => {
             kiln_net::generate_certificates(&output_directory)?
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns whether `command` acts on one host of a file with pools.
+fn acts_on_pool_host(command: &Command, config: &ConfigArgument) -> bool {
+    match command {
+        Command::Up(UpArguments { host_options, .. }) | Command::Run { host_options, .. } => {
+            host_options.pool.is_some()
+        }
+        Command::Down | Command::Reload | Command::Restart => (config.find_path())
+            .and_then(ClusterConfig::load_unchecked)
+            .is_ok_and(|config| !config.settings.pools.is_empty()),
+        _ => false,
+    }
+}
+
+/// Returns the machine's name without its domain, as systemd's `%l` does.
+fn read_machine_name() -> String {
+    let name = rustix::system::uname()
+        .nodename()
+        .to_string_lossy()
+        .into_owned();
+    name.split('.').next().unwrap_or_default().to_owned()
 }
 
 fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
@@ -179,7 +249,7 @@ fn check_node_environment(config: &ClusterConfig, host: Option<&str>) -> Result<
 
 /// Returns the path by which this program was started. Its symbolic links stay unresolved, because an
 /// upgrade may switch one.
-fn find_program_path() -> Result<PathBuf> {
+pub(super) fn find_program_path() -> Result<PathBuf> {
     let executable = std::env::current_exe()?;
     let name = PathBuf::from(std::env::args_os().next().unwrap_or_default());
     let search_path = std::env::var_os("PATH").unwrap_or_default();
@@ -206,7 +276,7 @@ fn load_cluster(path: &Path, host: Option<&str>) -> Result<Cluster> {
     if let Some(host) = host {
         ensure!(
             cluster.config.topology.find_host(host).is_some(),
-            "--host {host}: {} has no host with this name",
+            "--host {host}: {} has no host with this name, and none has joined",
             path.display()
         );
     }
@@ -256,24 +326,39 @@ fn start_in_background(
     cluster: &Cluster,
     host: Option<&str>,
     new_ports: Option<PortReservation>,
-    no_wait: bool,
+    arguments: &UpArguments,
 ) -> Result<()> {
     let config = &cluster.config;
     ensure_not_running(config, host)?;
-    speech::fetch_models(config, host)?;
+    if let Some(name) = host {
+        speech::fetch_models(&config.with_own_host(name, &arguments.host_options)?, host)?;
+    } else {
+        speech::fetch_models(config, None)?;
+    }
     let ports = new_ports.map_or_else(
         || PortReservation::reserve_hosts(&config.topology.hosts, host),
         Ok,
     )?;
+    // One host's supervisor binds its port itself, to serve HTTP on it.
+    let ports = if host.is_some() {
+        drop(ports);
+        PortReservation::default()
+    } else {
+        ports
+    };
     ports.share_with_children()?;
     config.create_data_directories()?;
+    if let Some(name) = host {
+        let _ = std::fs::remove_file(config.get_hosts_path(name));
+    }
     let output_path =
         config.get_data_path(&format!("output/supervisor-{}.log", host.unwrap_or("all")));
     let mut command = std::process::Command::new(find_program_path()?);
     command
         .args(["cluster", "run", "--inherits-ports", "--config"])
         .arg(config.find_current_path())
-        .args(host.map(|host| format!("--host={host}")));
+        .args(host.map(|host| format!("--host={host}")))
+        .args(arguments.host_options.to_arguments());
     command
         .process_group(0)
         .stdin(Stdio::null())
@@ -282,37 +367,57 @@ fn start_in_background(
     let mut supervisor = command.spawn()?;
 
     let check_output = || check_supervisor_output(&output_path);
-    while find_supervisor(config, host).is_none() && supervisor.try_wait()?.is_none() {
+    let has_started = || {
+        find_supervisor(config, host).is_some()
+            && host.is_none_or(|name| config.get_hosts_path(name).exists())
+    };
+    while !has_started() && supervisor.try_wait()?.is_none() {
         std::thread::sleep(Duration::from_millis(10));
     }
-    if no_wait {
+    if arguments.no_wait {
         return check_output();
     }
-    if let Err(error) = cluster.wait_until_ready(READY_TIMEOUT, check_output) {
+    let mut cluster = cluster.clone();
+    let result = match host.filter(|_| !config.settings.pools.is_empty()) {
+        // Other hosts come and go, so only this one is waited for.
+        Some(name) => check_output().and_then(|()| {
+            cluster.config.hosts_path = Some(config.get_hosts_path(name));
+            cluster = cluster.to_refreshed()?;
+            cluster.wait_for_host(name, READY_TIMEOUT, check_output)
+        }),
+        None => cluster.wait_until_ready(READY_TIMEOUT, check_output),
+    };
+    if let Err(error) = result {
         if host.is_some() && check_output().is_ok() {
             return Err(error.context("this host's nodes keep running"));
         }
         stop_supervisor(config, host, Signal::QUIT)?;
         return Err(error);
     }
+    // A problem that lasts is for `kiln cluster status` to report.
+    let _ = cluster.wait_until_healthy(SETTLE_TIMEOUT);
     println!(
         "{} processes are ready for {} calls.",
         cluster.nodes.len(),
-        config.settings.calls
+        cluster.config.compute_rating()
     );
-    print_endpoints(cluster);
+    print_endpoints(&cluster);
     Ok(())
 }
 
-/// Returns the first failure in the supervisor's output, which holds nothing else.
+/// Returns the first failure in the supervisor's output.
 fn check_supervisor_output(path: &Path) -> Result<()> {
     let output = std::fs::read_to_string(path)?;
-    let Some((first_line, _)) = output.split_once('\n') else {
-        return Ok(());
-    };
-    let event: serde_json::Value = serde_json::from_str(first_line).unwrap_or_default();
-    let message = event["message"].as_str().unwrap_or(output.trim());
-    bail!("{}", message.trim_start_matches("error: "))
+    let mut remainder = output.as_str();
+    while let Some((line, next_lines)) = remainder.split_once('\n') {
+        let event: serde_json::Value = serde_json::from_str(line).unwrap_or_default();
+        if event["level"].as_str().is_none_or(|level| level == "ERROR") {
+            let message = event["message"].as_str().unwrap_or(remainder.trim());
+            bail!("{}", message.trim_start_matches("error: "))
+        }
+        remainder = next_lines;
+    }
+    Ok(())
 }
 
 fn stop_cluster(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
@@ -345,17 +450,21 @@ fn list_host_nodes(cluster: &Cluster, host: Option<&str>) -> Result<Vec<NodeSpec
     Ok(cluster.list_host_nodes(host).into_iter().cloned().collect())
 }
 
-fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) -> Result<()> {
+/// Runs every host of a cluster on one machine. Such hosts start and stop together, so they need no membership.
+fn supervise_all_hosts(cluster: &Cluster, inherits_ports: bool) -> Result<()> {
     let mut signals = signal_hook::iterator::Signals::new([SIGHUP, SIGINT, SIGQUIT, SIGTERM])?;
-    let nodes = list_host_nodes(cluster, host)?;
-    ensure_not_running(&cluster.config, host)?;
+    let nodes = list_host_nodes(cluster, None)?;
+    ensure_not_running(&cluster.config, None)?;
     let _ports = (!inherits_ports)
-        .then(|| PortReservation::reserve_hosts(&cluster.config.topology.hosts, host))
+        .then(|| PortReservation::reserve_hosts(&cluster.config.topology.hosts, None))
         .transpose()?;
     cluster.config.assign_archive_id()?;
-    let supervisor = Supervisor::new(find_program_path()?, cluster.config.clone(), host)?;
+    for host in &cluster.config.topology.hosts {
+        let _ = std::fs::remove_file(cluster.config.get_hosts_path(&host.name));
+    }
+    let supervisor = Supervisor::new(find_program_path()?, cluster.config.clone(), None)?;
     supervisor.set_nodes(&cluster.config, nodes);
-    supervisor.resume_removed_replicas(host)?;
+    supervisor.resume_removed_replicas(None)?;
     let mut reserved_hosts = cluster.config.topology.hosts.clone();
     let mut added_ports = Vec::new();
     let mut applied_config = cluster.config.clone();
@@ -363,7 +472,7 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
         match signal {
             // `kiln cluster reload` checks the roles' settings, because it may be a newer binary.
             SIGHUP => match Cluster::load(applied_config.find_current_path())
-                .and_then(|cluster| Ok((list_host_nodes(&cluster, host)?, cluster.config)))
+                .and_then(|cluster| Ok((list_host_nodes(&cluster, None)?, cluster.config)))
             {
                 Ok((nodes, config)) => {
                     supervisor.reload_nodes();
@@ -376,7 +485,7 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
                         };
                         !reserved_hosts.iter().any(is_same)
                     });
-                    match PortReservation::reserve_hosts(&hosts, host) {
+                    match PortReservation::reserve_hosts(&hosts, None) {
                         Ok(ports) => added_ports.push(ports),
                         Err(error) => tracing::error!("{error:#}"),
                     }
@@ -386,8 +495,7 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
             },
             SIGQUIT => break,
             _ => {
-                supervisor
-                    .drain_all_nodes(host.map_or(CLUSTER_DRAIN_TIMEOUT, |_| HOST_DRAIN_TIMEOUT));
+                supervisor.drain_nodes(|_| true, CLUSTER_DRAIN_TIMEOUT);
                 break;
             }
         }

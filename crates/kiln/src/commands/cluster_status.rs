@@ -16,17 +16,58 @@ pub(super) fn print_status(
     let status = cluster.fetch_status()?;
     let nodes = cluster.list_host_nodes(host).into_iter();
     let nodes: Vec<_> = nodes
+        .filter(|node| !cluster.is_standby(node))
         .map(|node| (node, status.get_ready_process_id(node).is_some()))
         .collect();
-    let is_ready = nodes.iter().all(|(_, is_ready)| *is_ready);
+    let hosts = Vec::from_iter(
+        cluster
+            .config
+            .topology
+            .hosts
+            .iter()
+            .filter_map(|host| Some((host, host.get_record()?))),
+    );
+    let is_ready =
+        (!nodes.is_empty() || host.is_some()) && nodes.iter().all(|(_, is_ready)| *is_ready);
     let problems = status.list_problems();
     let capacity = Capacity::from_status(&cluster.nodes, &status);
     if as_json {
+        let hosts = serde_json::Map::from_iter(hosts.iter().map(|(host, record)| {
+            let fields = serde_json::json!({
+                "pool": record.pool,
+                "zone": host.zone,
+                "address": host.address,
+                "state": record.state().get_name(),
+                "calls": record.rated_call_count,
+            });
+            (host.name.clone(), fields)
+        }));
         println!(
             "{:#}",
-            serde_json::json!({ "is_ready": is_ready, "members": status.members, "failures": status.failures, "problems": problems, "capacity": capacity })
+            serde_json::json!({ "is_ready": is_ready, "calls": cluster.config.compute_rating(), "hosts": hosts, "members": status.members, "failures": status.failures, "problems": problems, "capacity": capacity })
         );
+    } else if cluster.nodes.is_empty() {
+        println!("No host of the cluster is running.");
     } else {
+        if !hosts.is_empty() {
+            println!(
+                "{:<26} {:<5} {:<22} {:<8} POOL",
+                "HOST", "ZONE", "SUPERVISOR", "STATE"
+            );
+            for (host, record) in &hosts {
+                let (state, pool) = (
+                    record.state().get_name(),
+                    record.pool.as_deref().unwrap_or("-"),
+                );
+                println!(
+                    "{:<26} {:<5} {:<22} {state:<8} {pool}",
+                    host.name,
+                    host.zone,
+                    host.get_http_address()
+                );
+            }
+            println!("The rating is {} calls.\n", cluster.config.compute_rating());
+        }
         println!("{:<26} {:<5} {:<22} STATE", "NODE", "ZONE", "ADDRESS");
         for (node, is_ready) in nodes
             .iter()

@@ -12,6 +12,7 @@ mod cluster_status;
 pub(crate) mod conformance;
 #[cfg(feature = "benchmark")]
 pub(crate) mod demo;
+mod host;
 pub(crate) mod operators;
 #[cfg(feature = "simulator")]
 pub(crate) mod simulate;

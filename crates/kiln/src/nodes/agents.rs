@@ -12,8 +12,8 @@ use kiln_worker::{AgentModel, ToolModel};
 
 use super::NodeContext;
 use super::worker::build_tool_backend;
-use crate::Application;
 use crate::commands::ConfigArgument;
+use crate::{Application, ToolBackend};
 
 pub(super) type WorkerThread = JoinHandle<std::io::Result<()>>;
 
@@ -32,7 +32,8 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()> {
     let (config, name) = (arguments.config.load_cluster()?.config, &arguments.name);
     ensure_agent_exists(&config, name)?;
-    let mut spec = config.topology.list_nodes().swap_remove(0);
+    let mut spec =
+        (config.topology.iter_nodes().next()).context("no host of the cluster is running")?;
     spec.zone = arguments.zone;
     let mut context = NodeContext { config, spec };
     let mut threads = Vec::new();
@@ -110,13 +111,22 @@ pub(crate) fn build_toolbox(
     name: &str,
     application: &Application,
 ) -> Result<Toolbox> {
+    build_toolbox_with(config, name, application, build_tool_backend(config)?)
+}
+
+pub(super) fn build_toolbox_with(
+    config: &ClusterConfig,
+    name: &str,
+    application: &Application,
+    backend: ToolBackend,
+) -> Result<Toolbox> {
     let settings = config
         .settings
         .agents
         .get(name)
         .map(|agent| agent.settings.clone())
         .unwrap_or_default();
-    (application.build_toolbox)(Some(build_tool_backend(config)?), &settings)
+    (application.build_toolbox)(Some(backend), &settings)
         .with_context(|| format!("{}: the tools of `agent.{name}`", config.path.display()))
 }
 

@@ -99,7 +99,7 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
     let address = spec.get_listen_address(Port::Main);
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-    console.spawn_jobs(Cluster::load(&config.path)?)?;
+    console.spawn_jobs(Cluster::from_config(config.clone())?)?;
     tracing::info!(name = spec.name, %address, "console started");
     Ok(console.serve(listener)?)
 }

@@ -8,22 +8,20 @@ use super::NodeContext;
 /// What a call holds after two minutes.
 const HEAP_BYTES_PER_CALL: usize = 128 << 10;
 
-/// Reads the `controller` table. The rating defaults to an equal share of the cluster's `calls`.
+/// Reads the `controller` table. The rating defaults to an equal share of the `calls` of the file or of the pool.
 fn load_settings(context: &NodeContext) -> Result<Settings> {
     let config = &context.config;
     let section = &config.settings.controller;
     let mut settings: Settings = config.parse_section("controller", section)?;
     settings.agent_routes = config.settings.build_agent_routes()?;
-    settings.admission.controller_count = context.compute_share().peer_count;
+    let share = context.compute_share();
+    settings.admission.controller_count = share.peer_count;
     if section
         .get("admission")
         .and_then(|table| table.get("rated_call_count"))
         .is_none()
     {
-        settings.admission.rated_call_count = config
-            .settings
-            .calls
-            .div_ceil(settings.admission.controller_count);
+        settings.admission.rated_call_count = share.rated_call_count;
     }
     settings
         .validate()

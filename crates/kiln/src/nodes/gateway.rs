@@ -96,7 +96,7 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
     settings.twilio.gateway_addresses = gateways
         .map(|node| (node.name.clone(), node.get_address(Port::Twilio)))
         .collect();
-    let call_count = context.config.settings.calls / context.compute_share().peer_count;
+    let call_count = context.compute_share().rated_call_count;
     crate::heap::prefault_heap(HEAP_BYTES_PER_CALL * call_count as usize);
     let apology = if context.config.settings.has_speech_models() && settings.apology_file.is_none()
     {

@@ -18,7 +18,7 @@ fn load_settings(context: &NodeContext) -> Result<kiln_log::Settings> {
             .join(&context.spec.name),
         None => context.get_data_directory(),
     };
-    settings.replica.rated_call_count = config.settings.calls / context.compute_share().peer_count;
+    settings.replica.rated_call_count = context.compute_share().rated_call_count;
     Ok(settings)
 }
 

@@ -15,7 +15,7 @@ pub(crate) mod worker;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use kiln_cluster::{ClusterConfig, NodeKind, NodeSpec, Override, Port, Share};
+use kiln_cluster::{ClusterConfig, HOSTS_PATH_VARIABLE, NodeKind, NodeSpec, Override, Port, Share};
 use kiln_net::{Node, NodeOptions};
 use kiln_protocol::node::Stage;
 
@@ -55,11 +55,16 @@ impl NodeArguments {
                 is_superseded: true,
                 ..config
             };
+        } else {
+            config.hosts_path = std::env::var_os(HOSTS_PATH_VARIABLE).map(PathBuf::from);
+            if config.hosts_path.is_some() {
+                config.refresh_hosts()?;
+            }
         }
         let iter_candidates = || {
-            config.topology.iter_nodes().filter(|node| {
-                node.kind.command() == command
-                    && stage.is_none_or(|stage| node.kind == NodeKind::Worker { stage })
+            config.topology.iter_selected_nodes(|kind| {
+                kind.command() == command
+                    && stage.is_none_or(|stage| kind == NodeKind::Worker { stage })
             })
         };
         let spec = match &self.name {
@@ -94,7 +99,8 @@ impl NodeContext {
         self.start_node_with_reload(|_| Ok(()))
     }
 
-    /// Like [`Self::start_node`]. In a member, `apply_reload` receives each reloaded cluster file.
+    /// Like [`Self::start_node`]. `apply_reload` receives the context now, and after each change of the
+    /// hosts or of the cluster file.
     pub(crate) fn start_node_with_reload(
         &self,
         apply_reload: impl Fn(&Self) -> Result<()> + Send + 'static,
@@ -113,8 +119,8 @@ impl NodeContext {
         if self.config.is_superseded {
             signal_hook::low_level::raise(signal_hook::consts::SIGUSR1)?;
         }
+        reload::watch_reloads(self, node.handle(), apply_reload)?;
         if self.spec.kind.is_member() {
-            reload::watch_reloads(self, node.handle(), apply_reload)?;
             let address = self.spec.get_listen_address(Port::Metrics);
             let settings = console::load_settings(&self.config)?;
             kiln_admin::spawn_monitoring_endpoint(address, node.handle(), &settings)
@@ -128,9 +134,9 @@ impl NodeContext {
         Ok(node)
     }
 
-    /// Returns the node's position among the nodes that do the same work.
+    /// Returns the node's part of the cluster's rating.
     pub(crate) fn compute_share(&self) -> Share {
-        self.config.topology.compute_share(&self.spec)
+        self.config.compute_share(&self.spec)
     }
 
     /// Returns the directory of the node's durable data.
@@ -151,6 +157,8 @@ impl NodeContext {
 
 /// Validates every role's section, so that a bad setting is reported before any node starts.
 pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
+    let config = &config.add_sample_hosts()?;
+    config.validate()?;
     console::load_settings(config)?;
     console::check_placeholder_tokens(config)?;
     agents::check_settings(config)?;

@@ -44,14 +44,14 @@ pub(super) fn run_worker(
         load_settings(&context.config)?,
         open_store(&context.config)?,
     );
-    let node = context.start_node()?;
+    let node = super::worker::start_worker_node(context, &worker_settings, None)?;
     let handle = node.handle();
     let wake_worker = move || handle.wake();
     let model = match stage {
         Stage::Asr => Recognizer::load(&store)?.start_model(&settings, wake_worker)?,
         _ => Synthesizer::load(&store, Voice::AGENT)?.start_model(&settings, wake_worker)?,
     };
-    Ok(kiln_worker::run(worker_settings, node, model)?)
+    super::worker::serve_model(context, worker_settings, node, model)
 }
 
 /// Returns `text` in the agent's voice.

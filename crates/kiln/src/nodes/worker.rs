@@ -1,14 +1,16 @@
 //! `kiln worker`.
 
 use std::num::NonZeroU16;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::Result;
-use kiln_cluster::{ClusterConfig, NodeKind};
+use kiln_agent::ConcurrencyLimit;
+use kiln_cluster::ClusterConfig;
 use kiln_models::{Profile, SimulatedModel};
+use kiln_net::Node;
 use kiln_protocol::DEFAULT_AGENT;
 use kiln_protocol::node::Stage;
-use kiln_worker::{AgentModel, Settings, ToolModel};
+use kiln_worker::{AgentModel, Model, Settings, Subset, ToolModel};
 
 use super::{NodeArguments, NodeContext, agents, speech};
 use crate::{Application, ToolBackend};
@@ -22,18 +24,63 @@ pub(crate) struct Arguments {
     node: NodeArguments,
 }
 
-/// Divides the external system's concurrency limit among the tool workers.
+/// Starts with an equal part of the external system's concurrency limit.
 pub(crate) fn build_tool_backend(config: &ClusterConfig) -> Result<ToolBackend> {
-    let tool = NodeKind::Worker { stage: Stage::Tool };
-    let share = config.settings.get_claims_concurrency_limit()
-        / config.topology.count_nodes(tool, None).max(1);
-    let max_in_flight =
-        NonZeroU16::new(share.try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN);
     Ok(ToolBackend {
         url: config.get_claims_url()?,
         token: config.settings.claims.token.clone(),
-        max_in_flight,
+        max_in_flight: clamp_slot_count(config.compute_fixed_tool_slots()).into(),
     })
+}
+
+/// A worker without a slot finishes the requests that it has.
+fn clamp_slot_count(count: u32) -> NonZeroU16 {
+    NonZeroU16::new(count.try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN)
+}
+
+/// Joins the cluster, and keeps the subset in `settings` and `limit` up to date with the hosts.
+pub(super) fn start_worker_node(
+    context: &NodeContext,
+    settings: &Settings,
+    limit: Option<ConcurrencyLimit>,
+) -> Result<Node> {
+    let (new_subset, previous_share) = (settings.new_subset.clone(), Mutex::new(None));
+    context.start_node_with_reload(move |NodeContext { config, spec }| {
+        let share = config.compute_worker_share(spec);
+        if previous_share
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .replace(share.clone())
+            .as_ref()
+            == Some(&share)
+        {
+            return Ok(());
+        }
+        let slot_count = share.slot_count.map(clamp_slot_count);
+        if let Some((limit, slot_count)) = limit.as_ref().zip(slot_count) {
+            limit.set(slot_count);
+        }
+        *new_subset.lock().unwrap_or_else(PoisonError::into_inner) = Some(Subset {
+            key: share.key,
+            peer_keys: share.peer_keys,
+            controllers: share.controllers,
+            external_slot_count: slot_count.map(|count| count.get().into()),
+        });
+        Ok(())
+    })
+}
+
+/// Tells the supervisor that the worker has loaded its model, and serves it.
+pub(super) fn serve_model(
+    context: &NodeContext,
+    settings: Settings,
+    node: Node,
+    model: impl Model,
+) -> Result<()> {
+    if context.config.hosts_path.is_some() {
+        std::fs::write(context.config.get_ready_path(&context.spec.name), "")?;
+    }
+    Ok(kiln_worker::run(settings, node, model)?)
 }
 
 pub(super) fn check_settings(NodeContext { config, .. }: &NodeContext) -> Result<()> {
@@ -45,14 +92,8 @@ pub(super) fn check_settings(NodeContext { config, .. }: &NodeContext) -> Result
 pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()> {
     let stage = arguments.stage;
     let context = arguments.node.load_context("worker", Some(stage))?;
-    let (config, share) = (&context.config, context.compute_share());
+    let config = &context.config;
     let settings = Settings {
-        index_in_zone: share.index_in_zone as usize,
-        zone_worker_count: share.zone_peer_count as usize,
-        external_slot_count: match stage {
-            Stage::Tool => Some(build_tool_backend(config)?.max_in_flight.get().into()),
-            _ => None,
-        },
         agent: matches!(stage, Stage::Reasoning | Stage::Tool)
             .then(|| application.agent.build_description(DEFAULT_AGENT)),
         ..config.parse_section("worker", &config.settings.worker)?
@@ -61,17 +102,24 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
     if has_speech_models && matches!(stage, Stage::Asr | Stage::Tts) {
         return speech::run_worker(&context, stage, settings);
     }
+    let backend = (stage == Stage::Tool)
+        .then(|| build_tool_backend(config))
+        .transpose()?;
+    let limit = backend
+        .as_ref()
+        .map(|backend| backend.max_in_flight.clone());
+    let (node, agent) = (
+        start_worker_node(&context, &settings, limit)?,
+        application.agent.clone(),
+    );
     let agent_threads = agents::spawn_language_model_workers(&context, stage)?;
-    let (node, agent) = (context.start_node()?, application.agent.clone());
-    if stage == Stage::Tool {
-        let model = ToolModel::new(
-            agents::build_toolbox(config, DEFAULT_AGENT, application)?,
-            node.handle(),
-        )?;
-        kiln_worker::run(settings, node, model)?;
+    if let Some(backend) = backend {
+        let toolbox = agents::build_toolbox_with(config, DEFAULT_AGENT, application, backend)?;
+        let model = ToolModel::new(toolbox, node.handle())?;
+        serve_model(&context, settings, node, model)?;
     } else if stage == Stage::Reasoning && (has_speech_models || !agent.is_synchronous()) {
         let model = AgentModel::new(agent, node.handle())?;
-        kiln_worker::run(settings, node, model)?;
+        serve_model(&context, settings, node, model)?;
     } else {
         crate::process::set_batch_scheduling();
         let model = SimulatedModel::new(
@@ -80,7 +128,7 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
             Arc::new(agent),
             context.derive_seed(),
         );
-        kiln_worker::run(settings, node, model)?;
+        serve_model(&context, settings, node, model)?;
     }
     agents::join_workers(agent_threads)
 }

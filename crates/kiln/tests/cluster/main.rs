@@ -5,6 +5,7 @@ mod directory;
 mod erasure;
 mod executor;
 mod local;
+mod membership;
 mod operation;
 mod released_data;
 mod settings;
