@@ -7,6 +7,7 @@
 //! | `streams/…` | The ids of new or erased manifests, which keep search indexes current |
 //! | `parked/…`, `erasing/…` | A [`Marker`] for each call that needs attention |
 //! | `slots/…`, `active/…` | The [`SlotOwner`] of each log slot, and the slots that may hold calls |
+//! | `groups/…` | The versions of the [`GroupTable`] |
 //! | `sequences/…` | The requests, refusals, releases and results of each business key |
 //! | `copies/…` | A copy of each entry of `sequences/…` |
 //! | `documents/…` | Named documents, such as the audit records of resolved actions |
@@ -20,6 +21,7 @@ mod documents;
 mod envelope;
 mod erasure;
 mod error;
+mod groups;
 mod identity;
 mod large_object;
 mod manifest;
@@ -43,6 +45,7 @@ mod worker;
 pub use changes::{ChangeList, ERASURE_STREAM, RETENTION_STREAM};
 pub use erasure::DamagedPacks;
 pub use error::Error;
+pub use groups::{Group, GroupTable, Slot, SlotState};
 pub use manifest::{LoggedRecord, Manifest, build_manifest_path};
 pub use markers::Marker;
 pub use object_id::ObjectId;

@@ -101,10 +101,18 @@ impl Archive {
     /// Records that a replica may hold calls. From then on this handle names packs by the store's
     /// clock, so that erasure and retention find them whatever the local clock says.
     pub fn activate_slot(&self, group: u16, slot: u8) -> Result<(), Error> {
-        let path = build_active_path(group, slot);
+        self.put_timed_marker(&build_active_path(group, slot))
+    }
+
+    /// Makes this handle name packs by the store's clock, as [`Self::activate_slot`] does.
+    pub fn synchronize_clock(&self) -> Result<(), Error> {
+        self.put_timed_marker(&format!("{ACTIVE_SLOTS}/clock").into())
+    }
+
+    fn put_timed_marker(&self, path: &Path) -> Result<(), Error> {
         self.calibrate_clock(|| {
-            self.put_object(&path, encode_envelope(&()).into())?;
-            self.get_modified_unix_ms(&path)
+            self.put_object(path, encode_envelope(&()).into())?;
+            self.get_modified_unix_ms(path)
         })
     }
 

@@ -12,7 +12,7 @@ use kiln_store::{JournalPair, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::crash_file::CrashFile;
-use crate::membership::{Identity, Membership};
+use crate::membership::{Identity, Membership, MissingGroups, PoolMembership};
 use crate::pacing::Pacing;
 use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
 
@@ -38,6 +38,9 @@ pub struct Settings {
     pub store: kiln_store::Settings,
     /// Archiving, orphans and catch-up.
     pub replica: ReplicaSettings,
+    /// The pool host that runs the replica; `None` if the cluster file declares its group.
+    #[serde(skip)]
+    pub host_id: Option<u64>,
 }
 
 impl Default for Settings {
@@ -46,6 +49,7 @@ impl Default for Settings {
             drain_timeout_ms: 30_000,
             store: kiln_store::Settings::default(),
             replica: ReplicaSettings::default(),
+            host_id: None,
         }
     }
 }
@@ -106,6 +110,9 @@ pub fn check_not_retired(
     archive: &kiln_archive::Settings,
     member: &Member,
 ) -> Result<(), RunError> {
+    if settings.host_id.is_some() {
+        return Ok(());
+    }
     Identity::load(&settings.store.directory, member)?.check_not_retired(Archive::open(archive)?)
 }
 
@@ -152,13 +159,31 @@ pub fn run(
     }
     replica.set_remote_archive(is_remote);
     tracing::info!(replica = %id, call_count = replica.call_count(), "replayed the journal");
+    let mut missing_groups = MissingGroups::default();
+    let tenure = match settings.host_id {
+        None => Tenure::Declared(Membership::spawn(identity, archive)?),
+        Some(host_id) => {
+            match PoolMembership::spawn(
+                identity,
+                host_id,
+                archive,
+                &node,
+                &mut replica,
+                &mut missing_groups,
+            )? {
+                Some(membership) => Tenure::Pooled(membership),
+                None => return Ok(()),
+            }
+        }
+    };
     let peer_slots = (0..REPLICA_COUNT as u8).filter(|&slot| slot != id.slot);
     let driver = Driver {
         node,
         replica,
         crash_file,
         archive: worker,
-        membership: Membership::spawn(identity, archive)?,
+        tenure,
+        missing_groups,
         held_requests: Vec::new(),
         warning_deadline: Timestamp::ZERO,
         peers: peer_slots
@@ -231,12 +256,28 @@ struct PeerDialer {
     retry_at: Timestamp,
 }
 
+/// How a replica holds its slot.
+enum Tenure {
+    Declared(Membership),
+    Pooled(PoolMembership),
+}
+
+impl Tenure {
+    fn has_joined(&self) -> bool {
+        match self {
+            Self::Declared(membership) => membership.has_joined(),
+            Self::Pooled(membership) => membership.has_joined(),
+        }
+    }
+}
+
 struct Driver {
     node: Node,
     replica: Replica,
     crash_file: CrashFile,
     archive: ArchiveWorker,
-    membership: Membership,
+    tenure: Tenure,
+    missing_groups: MissingGroups,
     /// Requests that wait until the archive is known to be the group's.
     held_requests: Vec<(u64, kiln_archive::Request)>,
     warning_deadline: Timestamp,
@@ -293,7 +334,19 @@ impl Driver {
             }
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
-                self.membership.update(self.replica.peers_mut(), now)?;
+                match &mut self.tenure {
+                    Tenure::Declared(membership) => membership.update(
+                        self.replica.peers_mut(),
+                        &mut self.missing_groups,
+                        now,
+                    )?,
+                    Tenure::Pooled(membership) => {
+                        if !membership.update(&mut self.replica, &mut self.missing_groups, now) {
+                            tracing::info!("the group has retired, or the slot has another holder");
+                            return Ok(self.crash_file.discard_record()?);
+                        }
+                    }
+                }
                 self.publish_status();
                 if self.archive.poll_erasure() {
                     self.replica.purge_archived_calls();
@@ -318,7 +371,7 @@ impl Driver {
         let will_return = !self.node.is_removed();
         let has_calls = self.replica.call_count() > 0;
         // Only a replica that has recovered and joined the archive can record that it has no calls.
-        let can_leave = self.replica.is_ready() && self.membership.has_joined();
+        let can_leave = self.replica.is_ready() && self.tenure.has_joined();
         if !will_return && !can_leave && now < drain.requested_at + drain.timeout {
             self.replica.start_drain();
             return false;
@@ -347,8 +400,11 @@ impl Driver {
             self.replica.handle_timeout(read_clock())?;
         }
         self.node.flush();
-        if self.replica.call_count() == 0 && self.replica.is_complete() {
-            self.membership.leave(self.node.is_removed());
+        if let Tenure::Declared(membership) = self.tenure
+            && self.replica.call_count() == 0
+            && self.replica.is_complete()
+        {
+            membership.leave(self.node.is_removed());
         }
         Ok(())
     }
@@ -356,7 +412,7 @@ impl Driver {
     fn submit_archive_requests(&mut self) {
         self.held_requests
             .extend(std::iter::from_fn(|| self.replica.poll_archive_request()));
-        if self.membership.has_joined() {
+        if self.tenure.has_joined() {
             for (request_id, request) in self.held_requests.drain(..) {
                 self.archive.submit_request(request_id, request);
             }
@@ -475,7 +531,7 @@ impl Driver {
             .filter(|member| !member.is_down)
             .chain([self.node.member()])
             .filter_map(ReplicaId::from_member);
-        (self.membership).set_running_groups(replica_ids.map(|id| id.group), read_clock());
+        (self.missing_groups).set_running_groups(replica_ids.map(|id| id.group), read_clock());
         let status = self.build_status();
         for problem in status
             .problems
@@ -519,7 +575,7 @@ impl Driver {
             subject: self.node.member().name.clone(),
             detail: detail.to_owned(),
         });
-        let missing_groups = self.membership.iter_missing_groups();
+        let missing_groups = self.missing_groups.iter_missing_groups();
         let group_problems = missing_groups.map(|group| Problem {
             kind: "log_group_missing".to_owned(),
             subject: format!("log group {group}"),
@@ -551,7 +607,7 @@ impl Driver {
         });
         NodeStatus {
             is_ready: self.replica.is_ready()
-                && self.membership.has_joined()
+                && self.tenure.has_joined()
                 && !self.replica.is_sync_stalled()
                 && !usage.is_over_limit(),
             problems: self.list_problems(),

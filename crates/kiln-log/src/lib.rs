@@ -14,6 +14,7 @@ mod driver;
 mod extent;
 mod fragments;
 mod frame_buffer;
+mod groups;
 mod incarnation;
 mod membership;
 mod pacing;
@@ -28,6 +29,10 @@ use std::fmt;
 
 pub use call_log::CallLog;
 pub use driver::{RunError, Settings, check_not_retired, run};
+pub use groups::{
+    AssignedReplica, Assignment, FIRST_POOL_GROUP, GroupKeeper, LogHost, MAX_REPLICAS_PER_HOST,
+    Planner, SlotHolder, SlotReport, SlotUpdate, forget_group, get_replica_directory, vacate_slot,
+};
 pub use kiln_archive::LoggedRecord;
 use kiln_protocol::frame::CallerFrame;
 pub use reader::{LiveCall, LiveCalls, LogReader, ReadError};

@@ -113,7 +113,7 @@ pub(crate) fn encode_control(body: Body) -> Bytes {
 impl ReplicaStatus {
     /// Whether the replica is as healthy as it can be while the third one is away.
     pub fn is_serving(&self) -> bool {
-        !self.is_degraded || (self.is_recovery_blocked && self.has_capacity)
+        !self.is_degraded || (self.is_recovery_blocked && (self.has_capacity || self.is_sealed()))
     }
 
     /// Whether the replica can be expected to archive its share of the calls.

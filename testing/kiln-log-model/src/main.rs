@@ -1,21 +1,40 @@
-//! Checks the model exhaustively: `kiln-log-model MAX_TERM MAX_RESTART_COUNT`.
+//! Checks a model exhaustively: `kiln-log-model MAX_TERM MAX_RESTART_COUNT` for one call, or
+//! `kiln-log-model restarts|handover MAX_FAULT_COUNT` for a disposable group.
 
-use kiln_log_model::LogModel;
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use kiln_log_model::{GroupModel, LogModel};
 use stateright::{Checker, Model};
 
+const USAGE: &str = "expected MAX_TERM (1 to 3) and MAX_RESTART_COUNT (0 to 7), or `restarts` or `handover` and MAX_FAULT_COUNT (0 to 2)";
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let bounds: Vec<u8> = std::env::args()
-        .skip(1)
-        .map(|argument| argument.parse())
-        .collect::<Result<_, _>>()?;
-    let [max_term @ 1..=3, max_restart_count @ 0..=7] = bounds[..] else {
-        return Err("expected MAX_TERM (1 to 3) and MAX_RESTART_COUNT (0 to 7)".into());
+    let arguments = Vec::from_iter(std::env::args().skip(1));
+    let [first, second] = &arguments[..] else {
+        return Err(USAGE.into());
     };
-    let model = LogModel {
-        max_term,
-        max_restart_count,
-        defect: None,
-    };
+    match (first.as_str(), second.parse()?) {
+        ("restarts" | "handover", max_fault_count @ 0..=2) => check_model(GroupModel {
+            max_fault_count,
+            has_handover: first == "handover",
+            defect: None,
+        }),
+        ("1" | "2" | "3", max_restart_count @ 0..=7) => check_model(LogModel {
+            max_term: first.parse()?,
+            max_restart_count,
+            defect: None,
+        }),
+        _ => Err(USAGE.into()),
+    }
+}
+
+fn check_model<M>(model: M) -> Result<(), Box<dyn std::error::Error>>
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq + Send + Sync,
+{
     let checker = model
         .checker()
         .threads(std::thread::available_parallelism()?.get())

@@ -84,7 +84,7 @@ pub(super) fn ask_quorums(
 
 pub(super) struct ReplicaClient {
     pub id: ReplicaId,
-    address: String,
+    pub address: String,
     cluster: ClusterAccess,
     idle_connections: Mutex<Vec<BlockingConnection>>,
 }
@@ -101,6 +101,9 @@ impl ReplicaClient {
 
     /// Returns `None` if the replica does not answer.
     pub fn send_request(&self, request: Body) -> Result<Option<Body>, ProtocolError> {
+        if self.address.is_empty() {
+            return Ok(None);
+        }
         let request = encode_control(request);
         loop {
             let pooled_connection = self.lock_connections().pop();
@@ -112,7 +115,7 @@ impl ReplicaClient {
                 )
                 .and_then(|connection| self.exchange_messages(connection, &request));
             match result {
-                Ok(reply) => return reply.map(Some),
+                Ok(reply) => return Ok(Some(reply?).filter(|reply| self.is_own_reply(reply))),
                 // The replica may have restarted while the connection was idle.
                 Err(kiln_net::Error::Disconnected { .. }) if was_pooled => {}
                 Err(error) => {
@@ -121,6 +124,16 @@ impl ReplicaClient {
                 }
             }
         }
+    }
+
+    /// Another group's replica may have taken the address.
+    fn is_own_reply(&self, reply: &Body) -> bool {
+        let group = match reply {
+            Body::CallList(list) => list.group,
+            Body::FetchReply(reply) => reply.group,
+            _ => None,
+        };
+        group.is_none_or(|group| group == u32::from(self.id.group))
     }
 
     fn exchange_messages(

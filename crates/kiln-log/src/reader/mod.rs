@@ -1,10 +1,10 @@
 //! Blocking access to live and archived calls, for commands, the console and the checker.
 
 mod client;
+mod directory;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use kiln_archive::{Archive, CallSummary};
@@ -12,11 +12,12 @@ use kiln_net::ClusterAccess;
 use kiln_protocol::CallId;
 use prost::Message as _;
 
-use self::client::{ReplicaClient, ask_quorums};
+use self::client::{Answers, ask_quorums};
+use self::directory::ReplicaDirectory;
 use crate::incarnation::Origin;
 use crate::stored_log::StoredLog;
 use crate::wire::{Body, CallState, Fetch, ListCalls, LogVersion};
-use crate::{CallLog, LogLength, ProtocolError, ReplicaId};
+use crate::{CallLog, LogLength, ProtocolError};
 
 /// A fetch for this version returns no entries, so a replica answers it from memory.
 const MAX_VERSION: LogVersion = LogVersion {
@@ -73,22 +74,16 @@ impl LiveCalls {
 
 /// Reads calls from the replicas and the archive. Threads can share it.
 pub struct LogReader {
-    replicas: Vec<Arc<ReplicaClient>>,
+    directory: ReplicaDirectory,
     archive: Archive,
 }
 
 impl LogReader {
-    /// Creates a reader for the log replicas among `cluster.seeds`. It connects when it needs to.
+    /// Creates a reader for the log replicas among `cluster.seeds`, and for the pools' groups as they
+    /// form and retire. It connects when it needs to.
     pub fn new(cluster: &ClusterAccess, archive: Archive) -> Self {
-        let replicas = cluster.seeds.iter().filter_map(|member| {
-            Some(ReplicaClient::new(
-                ReplicaId::from_member(member)?,
-                &member.address,
-                cluster,
-            ))
-        });
         Self {
-            replicas: replicas.collect(),
+            directory: ReplicaDirectory::new(cluster),
             archive,
         }
     }
@@ -98,14 +93,16 @@ impl LogReader {
         &self.archive
     }
 
+    /// Returns the lowest group that may hold calls. Its replicas run the jobs that need only one group.
+    pub fn find_first_group(&self) -> Result<Option<u16>, kiln_archive::Error> {
+        let replicas = self.directory.list_replicas(&self.archive, None)?;
+        Ok(replicas.iter().map(|replica| replica.id.group).min())
+    }
+
     /// Returns the log groups that stopped with calls and are not among the cluster's seeds.
     pub fn list_unconfigured_groups(&self) -> Result<Vec<u16>, kiln_archive::Error> {
         let mut groups = self.archive.list_active_groups()?;
-        groups.retain(|&group| {
-            self.replicas
-                .iter()
-                .all(|replica| replica.id.group != group)
-        });
+        groups.retain(|&group| !self.directory.has_seed(group));
         Ok(groups)
     }
 
@@ -120,7 +117,7 @@ impl LogReader {
     /// Lists the calls that are not yet archived.
     pub fn list_live_calls(&self) -> Result<LiveCalls, ReadError> {
         let mut calls: BTreeMap<CallId, LiveCall> = BTreeMap::new();
-        let answers = ask_quorums(&self.replicas, Body::ListCalls(ListCalls::default()))?;
+        let answers = self.ask_groups(None, Body::ListCalls(ListCalls::default()))?;
         for (_, reply) in answers.replies {
             let Body::CallList(list) = reply else {
                 return Err(ProtocolError::Unexpected.into());
@@ -170,11 +167,6 @@ impl LogReader {
     /// Finds the best log of a quorum, and gets its entries from one replica, whose disk may hold them.
     fn read_live_call(&self, call_id: CallId) -> Result<Option<CallLog>, ReadError> {
         let group = call_id.log_group();
-        let mut replicas = self.replicas.clone();
-        replicas.retain(|replica| replica.id.group == group);
-        if replicas.is_empty() && self.list_unconfigured_groups()?.contains(&group) {
-            return Err(ReadError::Unavailable(group));
-        }
         let build_fetch = |version| {
             Body::Fetch(Fetch {
                 call_id,
@@ -182,8 +174,10 @@ impl LogReader {
                 ..Default::default()
             })
         };
-        let answers = ask_quorums(&replicas, build_fetch(MAX_VERSION))?;
-        if !answers.unavailable_groups.is_empty() {
+        let answers = self.ask_groups(Some(group), build_fetch(MAX_VERSION))?;
+        if !answers.unavailable_groups.is_empty()
+            || (answers.replies.is_empty() && self.list_unconfigured_groups()?.contains(&group))
+        {
             return Err(ReadError::Unavailable(group));
         }
         let (mut heads, mut chunks) = (Vec::new(), Vec::new());
@@ -209,6 +203,18 @@ impl LogReader {
             }
         }
         Err(ReadError::Unavailable(group))
+    }
+
+    /// Sends `request` to `group`, or to all groups. One that retires meanwhile is not unavailable.
+    fn ask_groups(&self, group: Option<u16>, request: Body) -> Result<Answers, ReadError> {
+        let list_replicas = || self.directory.list_replicas(&self.archive, group);
+        let mut answers = ask_quorums(&list_replicas()?, request)?;
+        if !answers.unavailable_groups.is_empty() {
+            let replicas = list_replicas()?;
+            (answers.unavailable_groups)
+                .retain(|&group| replicas.iter().any(|replica| replica.id.group == group));
+        }
+        Ok(answers)
     }
 
     /// Returns the packed caller frames of the part of `range` that is in `call`.

@@ -153,6 +153,8 @@ impl Replica {
     ) {
         let reachable_count = self.peers.count_reachable(now);
         if reachable_count == 0
+            || !(self.may_take_calls()
+                || self.calls.get(&call_id).is_some_and(|call| call.is_trusted))
             || (reachable_count < PEER_COUNT && self.unrecovered_calls.contains(&call_id))
         {
             return;

@@ -107,7 +107,10 @@ impl Replica {
         };
         self.peers.links[peer_index].has_listed_calls = true;
         for call_id in list.calls.iter().map(|summary| summary.call_id) {
-            if !self.calls.contains_key(&call_id) && !self.archived_calls.contains(call_id) {
+            if !self.calls.contains_key(&call_id)
+                && !self.archived_calls.contains(call_id)
+                && !self.is_finished()
+            {
                 self.unrecovered_calls.insert(call_id);
             }
         }
@@ -221,7 +224,11 @@ impl Replica {
         let load = self.call_limit.compute_load();
 
         ReplicaStatus {
-            call_limit: load.map(|load| load.limit),
+            // The cluster's limit is the sum of the groups', and a sealed one has no room.
+            call_limit: match self.is_sealed() {
+                true => Some((self.calls.len() as u32).next_multiple_of(MIN_NODE_LIMIT)),
+                false => load.map(|load| load.limit),
+            },
             is_full: load.map(|load| load.compute_headroom() == 0),
             is_short_of_space: self.is_short_of_space(now).then_some(true),
             // Fewer calls are not the cause.
@@ -240,7 +247,12 @@ impl Replica {
             is_busy: self.is_busy(now),
             archive_id: self.peers.archive_id,
             slot_owners: self.peers.slot_owners.to_vec(),
-            has_capacity: is_serving && self.has_disk_capacity(),
+            has_capacity: is_serving
+                && self.has_disk_capacity()
+                && self.may_take_calls()
+                && !self.is_sealed(),
+            is_sealed: self.is_sealed().then_some(true),
+            is_drained: self.is_drained(now).then_some(true),
             is_degraded: !is_serving || self.disk.journals.usage().is_over_limit() || !is_ready,
             is_recovery_blocked: !is_ready && self.peers.count_reachable(now) < PEER_COUNT,
             is_uploading_backlog: self.archiver.is_uploading_backlog(now),

@@ -20,6 +20,7 @@ mod disk;
 mod drain_pace;
 mod fence;
 mod heartbeats;
+mod lifecycle;
 mod orphans;
 mod outbox;
 mod peers;
@@ -94,6 +95,8 @@ pub struct Replica {
     /// This incarnation, or one that it has resumed, has been ready.
     has_complete_journal: bool,
     phase: Phase,
+    /// `None` in a group that the cluster file declares.
+    lifecycle: Option<lifecycle::Lifecycle>,
     calls: CallMap,
     /// The calls known to exist on which this incarnation may not vote yet.
     unrecovered_calls: FxHashSet<CallId>,
@@ -151,6 +154,7 @@ impl Replica {
             crash_recorder: Default::default(),
             has_complete_journal: false,
             phase: Phase::Running,
+            lifecycle: None,
             unrecovered_calls: replay.logs.keys().copied().collect(),
             calls: replay
                 .logs
@@ -456,7 +460,10 @@ impl Replica {
 
     /// Creates the empty log of a call that this incarnation is an initial replica of.
     fn create_call_if_initial(&mut self, call_id: CallId, origin: &Origin, now: Timestamp) {
-        if !self.calls.contains_key(&call_id) && self.is_initial_replica(call_id, origin) {
+        if !self.calls.contains_key(&call_id)
+            && self.is_initial_replica(call_id, origin)
+            && self.may_take_calls()
+        {
             self.insert_trusted_call(call_id, StoredLog::new(*origin), now);
         }
     }

@@ -122,6 +122,16 @@ impl Peers {
         self.links.iter().all(|peer| peer.is_healthy(now))
     }
 
+    /// Whether both peers are healthy and neither is catching up.
+    pub(super) fn are_current(&self, now: Timestamp) -> bool {
+        self.are_healthy(now) && self.links.iter().all(|peer| peer.is_archiving(now))
+    }
+
+    /// Whether no peer that could serve a call has one or expects one.
+    pub(super) fn are_drained(&self, now: Timestamp) -> bool {
+        (self.links.iter()).all(|peer| peer.status.is_drained() || !peer.is_serving(now))
+    }
+
     /// Whether one peer has been silent for `duration`, and the other can witness a clean stop.
     pub fn has_lost_one_for(&self, duration: Duration, now: Timestamp) -> bool {
         let is_lost = |peer: &Peer| peer.heard_at.is_none_or(|time| now >= time + duration);

@@ -7,6 +7,7 @@ mod group;
 mod health;
 mod read;
 mod replication;
+mod retirement;
 mod sequence;
 mod tail;
 mod takeover;
@@ -105,6 +106,7 @@ pub struct Writer {
     groups: Vec<Group>,
     /// The index in `groups` of each group that has been connected or named by a takeover.
     group_indexes: FxHashMap<u16, u16>,
+    retired_groups: retirement::RetiredGroups,
     replicas: FxHashMap<ConnectionId, ReplicaId>,
     outbox: Outbox,
     events: VecDeque<(CallKey, QueuedEvent)>,
@@ -144,6 +146,7 @@ impl Writer {
             next_generation: 0,
             groups: Vec::new(),
             group_indexes: FxHashMap::default(),
+            retired_groups: Default::default(),
             replicas: FxHashMap::default(),
             events: VecDeque::new(),
             orphans: VecDeque::new(),
@@ -254,6 +257,7 @@ impl Writer {
         self.now = now;
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
+            self.forget_unreachable_groups(now);
             for link in self
                 .groups
                 .iter_mut()
@@ -548,8 +552,10 @@ impl Writer {
 
     fn intern_group(&mut self, log_group: u16) -> u16 {
         *self.group_indexes.entry(log_group).or_insert_with(|| {
-            self.groups.push(Group::default());
-            (self.groups.len() - 1) as u16
+            self.retired_groups.free_indexes.pop().unwrap_or_else(|| {
+                self.groups.push(Group::default());
+                (self.groups.len() - 1) as u16
+            })
         })
     }
 

@@ -244,7 +244,7 @@ impl Writer {
         }
     }
 
-    fn handle_fenced(&mut self, key: CallKey, now: Timestamp) {
+    pub(super) fn handle_fenced(&mut self, key: CallKey, now: Timestamp) {
         self.seal_chunk(key);
         let Some(call) = find_call(&mut self.calls, key) else {
             return;

@@ -9,6 +9,7 @@ mod history;
 mod malformed_input;
 mod network;
 mod overload;
+mod pools;
 mod processes;
 mod random_faults;
 mod recovery;

@@ -35,7 +35,18 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Give up the calls of a log group that was removed without a drain
+    /// Let another host of the zone replace a pool's log replica whose disk is lost
+    ReplaceReplica {
+        /// The group's number
+        group: u16,
+        /// The replica's zone
+        #[arg(long, value_parser = clap::value_parser!(u8).range(..i64::from(ZONE_COUNT)))]
+        zone: u8,
+        /// Confirm that the disks of the group's other two replicas are intact
+        #[arg(long, required = true)]
+        yes: bool,
+    },
+    /// Give up the calls of a log group that was removed without a drain, or has lost its hosts
     ForgetGroup {
         /// The group's number
         group: u16,
@@ -78,16 +89,30 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
                 ExitCode::FAILURE
             })
         }
+        Command::ReplaceReplica { group, zone, .. } => {
+            let archive = Archive::open(&config.load_archive_settings()?)?;
+            ensure!(
+                kiln_log::vacate_slot(&archive, group, zone)?,
+                "no pool has a log group {group}"
+            );
+            Ok(ExitCode::SUCCESS)
+        }
         Command::ForgetGroup { group, .. } => {
             let archive = Archive::open(&config.load_archive_settings()?)?;
             let reader = LogReader::new(&config.load_access()?, archive);
+            let is_pooled = group >= kiln_log::FIRST_POOL_GROUP
+                && reader
+                    .list_live_calls()?
+                    .unavailable_groups
+                    .contains(&group);
             ensure!(
-                reader.list_unconfigured_groups()?.contains(&group),
-                "log group {group} is in the cluster file or holds no calls"
+                is_pooled || reader.list_unconfigured_groups()?.contains(&group),
+                "log group {group} is in the cluster file, has a quorum or holds no calls"
             );
             let guard =
                 kiln_admin::RestoreGuard::new(reader.archive().clone(), &config.get_data_path(""));
             guard.record_unchecked_loss(kiln_net::read_unix_ms())?;
+            kiln_log::forget_group(reader.archive(), group)?;
             for slot in 0..ZONE_COUNT as u8 {
                 reader.archive().deactivate_slot(group, slot)?;
                 guard.record_slot_removal(group, slot)?;

@@ -7,6 +7,7 @@ use anyhow::Result;
 use kiln_admin::RestoreGuard;
 use kiln_archive::Archive;
 use kiln_cluster::{ClusterConfig, ClusterStatus, NodeKind};
+use kiln_log::LogReader;
 
 use super::NodeContext;
 use super::console::{load_settings, open_admin};
@@ -34,13 +35,24 @@ pub(super) fn spawn_jobs(NodeContext { config, spec }: &NodeContext) -> Result<(
         Ok(guard.synchronize_accesses(&mut synchronized_day)?)
     })?;
 
-    let first_group = config.topology.list_log_groups().pop_first();
-    if config.is_superseded || first_group.is_none_or(|group| spec.kind != NodeKind::Log { group })
-    {
+    let NodeKind::Log { group } = spec.kind else {
+        return Ok(());
+    };
+    let declared_group = config.topology.list_log_groups().pop_first();
+    if config.is_superseded || declared_group.is_some_and(|first| first != group) {
         return Ok(());
     }
-    spawn_erasure_job(config.clone(), create_guard())?;
-    spawn_retention_job(config.clone())
+    // A pool's group becomes the first when the earlier ones retire.
+    let create_probe = || {
+        let mut is_console_absent = create_console_probe(config);
+        let reader = LogReader::new(&Default::default(), archive.clone());
+        move || {
+            Ok(is_console_absent()
+                && (declared_group.is_some() || reader.find_first_group()? == Some(group)))
+        }
+    };
+    spawn_erasure_job(config.clone(), create_guard(), create_probe())?;
+    spawn_retention_job(config.clone(), create_probe())
 }
 
 /// After a drain, keeps a restore from reviving a replica that the cluster file no longer has.
@@ -59,10 +71,14 @@ pub(super) fn record_removal(NodeContext { config, spec }: &NodeContext) -> Resu
     Ok(())
 }
 
-fn spawn_erasure_job(config: ClusterConfig, guard: RestoreGuard) -> Result<()> {
-    let (mut is_console_absent, mut checked_ids) = (create_console_probe(&config), BTreeSet::new());
+fn spawn_erasure_job(
+    config: ClusterConfig,
+    guard: RestoreGuard,
+    mut is_responsible: impl FnMut() -> Result<bool> + Send + 'static,
+) -> Result<()> {
+    let mut checked_ids = BTreeSet::new();
     spawn_job("erasure", move || {
-        if is_console_absent() && guard.has_erasures()? {
+        if is_responsible()? && guard.has_erasures()? {
             let admin = open_admin(&config, load_settings(&config)?)?;
             let result = admin.reapply_erasures(&mut checked_ids);
             admin
@@ -73,14 +89,17 @@ fn spawn_erasure_job(config: ClusterConfig, guard: RestoreGuard) -> Result<()> {
     })
 }
 
-fn spawn_retention_job(config: ClusterConfig) -> Result<()> {
+fn spawn_retention_job(
+    config: ClusterConfig,
+    mut is_responsible: impl FnMut() -> Result<bool> + Send + 'static,
+) -> Result<()> {
     let settings = load_settings(&config)?;
     if settings.retention_days.is_none() {
         return Ok(());
     }
-    let (mut is_console_absent, mut deadline) = (create_console_probe(&config), Instant::now());
+    let mut deadline = Instant::now();
     spawn_job("retention", move || {
-        if is_console_absent() && Instant::now() >= deadline {
+        if is_responsible()? && Instant::now() >= deadline {
             let result = open_admin(&config, settings.clone())?.enforce_retention();
             if matches!(result, Ok(_) | Err(kiln_admin::Error::Damaged(_))) {
                 deadline = Instant::now() + RETENTION_INTERVAL;

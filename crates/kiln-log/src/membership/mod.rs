@@ -8,7 +8,9 @@
 //! claims the slot's next generation in the archive, and one whose disk has an earlier generation
 //! is retired.
 
-use std::collections::BTreeMap;
+mod missing_groups;
+mod pooled;
+
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -21,6 +23,8 @@ use kiln_archive::{Archive, Error, SlotOwner};
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Member;
 
+pub(crate) use self::missing_groups::{GroupListing, MissingGroups};
+pub(crate) use self::pooled::PoolMembership;
 use crate::replica::Peers;
 use crate::{ReplicaId, RunError};
 
@@ -131,7 +135,7 @@ impl Identity {
         };
         let owner = self.claim_slot(archive)?;
         if self.archive_id.replace(archive_id).is_none() {
-            write_file(&self.directory, ARCHIVE_ID_FILE, &format_number(archive_id))?;
+            write_file(&self.directory, ARCHIVE_ID_FILE, format_number(archive_id))?;
         }
         Ok(owner)
     }
@@ -169,7 +173,7 @@ impl Identity {
                     write_file(
                         &self.directory,
                         GENERATION_FILE,
-                        &format_number(owner.generation.into()),
+                        format_number(owner.generation.into()),
                     )?;
                 }
                 archive.activate_slot(group, slot)?;
@@ -182,8 +186,7 @@ impl Identity {
     }
 }
 
-/// The identity, the owner of its slot, and the active log groups with the start of their listing.
-type Registration = (Identity, SlotOwner, Vec<u16>, Timestamp);
+type Registration = (Identity, SlotOwner, GroupListing);
 
 enum Command {
     /// Holds the id that the archive must have, unless the group is new.
@@ -193,16 +196,11 @@ enum Command {
     },
 }
 
-/// Keeps the archive's entries for one replica, on a thread of its own.
+/// Keeps the archive's entries for a replica that the cluster file declares, on a thread of its own.
 pub(crate) struct Membership {
     identity: Identity,
     commands: Sender<Command>,
     results: Receiver<Result<Registration, RunError>>,
-    /// The log groups that may hold calls.
-    active_groups: Vec<u16>,
-    groups_listed_at: Timestamp,
-    /// When each group that has run was found to have stopped; `Timestamp::MAX` while it runs.
-    group_stop_times: BTreeMap<u16, Timestamp>,
     state: State,
 }
 
@@ -223,7 +221,8 @@ impl Membership {
                 let Ok(Command::Join(expected_id)) = command_receiver.recv() else {
                     return;
                 };
-                let (mut has_joined, mut has_failed) = (false, false);
+                let (mut has_joined, mut has_failed, mut table) =
+                    (false, false, Default::default());
                 loop {
                     let result = match has_joined {
                         true => own.claim_slot(&archive),
@@ -244,10 +243,9 @@ impl Membership {
                         }
                         result => {
                             (has_joined, has_failed) = (has_joined || result.is_ok(), false);
-                            let listed_at = kiln_net::read_clock();
-                            let groups = archive.list_active_groups().unwrap_or_default();
+                            let listing = GroupListing::read(&archive, &mut table);
                             let _ = result_sender
-                                .send(result.map(|owner| (own.clone(), owner, groups, listed_at)));
+                                .send(result.map(|owner| (own.clone(), owner, listing)));
                         }
                     }
                     match command_receiver.recv_timeout(if has_joined {
@@ -270,9 +268,6 @@ impl Membership {
             identity,
             commands,
             results,
-            active_groups: Vec::new(),
-            groups_listed_at: Timestamp::ZERO,
-            group_stop_times: BTreeMap::new(),
             state: State::AwaitingPeers,
         })
     }
@@ -282,25 +277,16 @@ impl Membership {
         self.state == State::Joined
     }
 
-    /// Records which log groups have a running replica.
-    pub fn set_running_groups(&mut self, groups: impl Iterator<Item = u16>, now: Timestamp) {
-        (self.group_stop_times.values_mut()).for_each(|time| *time = now.min(*time));
-        (self.group_stop_times).extend(groups.map(|group| (group, Timestamp::MAX)));
-    }
-
-    /// Lists the groups that were still active after they had stopped. An earlier listing may have one
-    /// that has drained since.
-    pub fn iter_missing_groups(&self) -> impl Iterator<Item = &u16> {
-        (self.active_groups.iter()).filter(|group| {
-            (self.group_stop_times.get(group)).is_none_or(|&time| time <= self.groups_listed_at)
-        })
-    }
-
     /// Exchanges what the archive and the peers know. Fails if the replica must exit.
-    pub fn update(&mut self, peers: &mut Peers, now: Timestamp) -> Result<(), RunError> {
+    pub fn update(
+        &mut self,
+        peers: &mut Peers,
+        missing_groups: &mut MissingGroups,
+        now: Timestamp,
+    ) -> Result<(), RunError> {
         for result in self.results.try_iter() {
-            let (identity, owner, groups, listed_at) = result?;
-            (self.active_groups, self.groups_listed_at) = (groups, listed_at);
+            let (identity, owner, listing) = result?;
+            missing_groups.listing = listing;
             (self.identity, self.state) = (identity, State::Joined);
             peers.merge_slot_owner(self.identity.id.slot.into(), &owner);
         }
@@ -357,16 +343,23 @@ fn format_number(number: u64) -> String {
     )
 }
 
-fn write_file(directory: &Path, name: &str, content: &str) -> io::Result<()> {
+/// Replaces the file atomically.
+pub(crate) fn write_file(
+    directory: &Path,
+    name: &str,
+    content: impl AsRef<[u8]>,
+) -> io::Result<()> {
+    let temporary_path = directory.join(format!("{name}.new"));
     let mut options = File::options();
     let mut file = options
         .write(true)
         .create(true)
         .truncate(true)
         .mode(0o600)
-        .open(directory.join(name))?;
-    file.write_all(content.as_bytes())?;
+        .open(&temporary_path)?;
+    file.write_all(content.as_ref())?;
     file.sync_all()?;
+    fs::rename(temporary_path, directory.join(name))?;
     File::open(directory)?.sync_all()
 }
 
@@ -393,7 +386,7 @@ mod tests {
         };
         let membership = Membership::spawn(identity, archive.clone()).unwrap();
         membership.commands.send(Command::Join(None)).unwrap();
-        assert_eq!(membership.results.recv().unwrap().unwrap().2, [1]);
+        assert_eq!(membership.results.recv().unwrap().unwrap().2.groups, [1]);
 
         fs::rename(&directory, &unmounted).unwrap();
         let (sender, departures) = channel();
@@ -408,25 +401,5 @@ mod tests {
         fs::rename(&unmounted, &directory).unwrap();
         departures.recv().unwrap();
         assert_eq!(archive.list_active_groups().unwrap(), [0_u16; 0]);
-    }
-
-    #[test]
-    fn log_group_that_has_drained_is_never_reported_as_missing() {
-        let identity = Identity {
-            id: ReplicaId { group: 0, slot: 0 },
-            directory: PathBuf::new(),
-            machine: String::new(),
-            archive_id: None,
-            generation: None,
-        };
-        let mut membership = Membership::spawn(identity, Archive::in_memory()).unwrap();
-        let to_time = |seconds| Timestamp::ZERO + Duration::from_secs(seconds);
-        (membership.active_groups, membership.groups_listed_at) = (vec![0, 1, 2, 3], to_time(1));
-        membership.set_running_groups([0, 1, 2].into_iter(), to_time(2));
-        membership.set_running_groups([0].into_iter(), to_time(3));
-        assert_eq!(Vec::from_iter(membership.iter_missing_groups()), [&3]);
-        (membership.active_groups, membership.groups_listed_at) = (vec![0, 2, 3], to_time(11));
-        membership.set_running_groups([0].into_iter(), to_time(12));
-        assert_eq!(Vec::from_iter(membership.iter_missing_groups()), [&2, &3]);
     }
 }
