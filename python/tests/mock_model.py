@@ -10,6 +10,12 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         messages = json.loads(self.rfile.read(int(self.headers["content-length"])))["messages"]
         turn = messages[-1]["content"] if messages[-1]["role"] == "user" else ""
+        if self.server.error_status:
+            self.server.error_count += 1
+            self.send_response(self.server.error_status)
+            self.send_header("Retry-After", "2")
+            self.end_headers()
+            return
         self.send_response(200)
         self.end_headers()
         if "think" in turn:
@@ -44,9 +50,12 @@ class Handler(BaseHTTPRequestHandler):
 
 @contextmanager
 def start_mock_model():
+    """Yields the server. While its `error_status` is set, that is its only response."""
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         # A cancelled guess closes its connection.
         server.handle_error = lambda *_arguments: None
+        server.url = f"http://127.0.0.1:{server.server_port}/v1"
+        server.error_status, server.error_count = None, 0
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield f"http://127.0.0.1:{server.server_port}/v1"
+        yield server
         server.shutdown()

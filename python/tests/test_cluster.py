@@ -157,12 +157,13 @@ def test_live_call_moves_to_a_new_version(tmp_path):
 
 @contextmanager
 def start_model_cluster(directory, agent_tables):
-    with start_mock_model() as url, start_cluster(directory) as cluster:
+    with start_mock_model() as model, start_cluster(directory) as cluster:
         with (directory / ".kiln/cluster.toml").open("a") as file:
-            endpoint = f'{url}"\ntimeout_ms = 1500'
+            endpoint = f'{model.url}"\ntimeout_ms = 1500'
             file.write(agent_tables.replace('http://127.0.0.1:8080/v1"', endpoint))
         run_kiln(directory, "cluster", "reload")
         wait_for_agents(cluster)
+        cluster.model = model
         yield cluster
 
 
@@ -182,6 +183,28 @@ def test_language_model_continues_its_text_after_the_controller_is_killed(tmp_pa
         wait_until(lambda: "Let me think" in read_transcript())
         kill_call_owner(cluster, read_transcript())
         wait_until(lambda: "What happened?" in read_transcript())
+
+
+def test_language_model_falls_back_and_waits_out_a_rate_limit(tmp_path):
+    tables = (
+        (EXAMPLES / "language-model-agent.toml").read_text().partition("# The model selects")[0]
+    )
+    with start_mock_model() as fallback:
+        tables += (
+            f'[[agent.assistant.language_model.fallback]]\nurl = "{fallback.url}"\nmodel = "b"\n'
+        )
+        tables = tables.replace("\nmodel =", "\nmax_concurrency = 1\nmodel =")
+        with start_model_cluster(tmp_path, tables) as cluster:
+            cluster.model.error_status = 500
+            with start_call(cluster, "1", *["Are we squared."] * 30) as read_transcript:
+                wait_until(lambda: read_transcript().count("squared up") >= 3)
+                fallback.error_status = 429
+                wait_until(lambda: "calls to its numbers are refused" in read_status(cluster))
+                wait_until(lambda: fallback.error_count >= 3)
+                reply_count = read_transcript().count("squared up")
+                cluster.model.error_status = None
+                wait_until(lambda: read_transcript().count("squared up") > reply_count)
+                assert "transfer" not in read_transcript().lower()
 
 
 def test_language_model_pays_once_although_the_controllers_are_killed(tmp_path):

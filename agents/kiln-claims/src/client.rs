@@ -76,7 +76,7 @@ impl ClaimsClient {
             .send()
             .await?;
         let retry_delay = (response.headers().get(header::RETRY_AFTER))
-            .and_then(|value| parse_retry_after(value.to_str().ok()?));
+            .and_then(|value| kiln_endpoint::parse_retry_after(value.to_str().ok()?));
         let response = Response {
             status: response.status().as_u16(),
             body: response.text().await?,
@@ -130,17 +130,6 @@ impl ClaimsClient {
             None => request,
         }
     }
-}
-
-/// Parses seconds or an HTTP date.
-fn parse_retry_after(value: &str) -> Option<Duration> {
-    value.parse().map(Duration::from_secs).ok().or_else(|| {
-        let deadline = jiff::fmt::rfc2822::parse(value).ok()?.timestamp();
-        jiff::Timestamp::now()
-            .duration_until(deadline)
-            .try_into()
-            .ok()
-    })
 }
 
 /// Reads ledger pages until an empty one. `build_request` takes a page's offset.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::Settings;
-use crate::chat::{ChatClient, FunctionCall};
+use crate::chat::{ChatEndpoints, ChatRequest, FunctionCall};
 use crate::replies::{REPLY_TOOL, Replies};
 use crate::tool_call::ActionFields;
 
@@ -38,7 +38,7 @@ pub(crate) const ENDING_TOOLS: [(&str, Ending, &str); 2] = [
 pub struct LanguageModelAgent {
     settings: Settings,
     prompts: Prompts,
-    client: ChatClient,
+    endpoints: ChatEndpoints,
     /// `None` if the model's text is spoken.
     replies: Option<Replies>,
     tool_declarations: Vec<Value>,
@@ -96,7 +96,7 @@ impl LanguageModelAgent {
         let replies = Replies::new(&settings, &prompts);
         Ok(Self {
             prompts,
-            client: ChatClient::new(&settings)?,
+            endpoints: ChatEndpoints::new(&settings)?,
             tool_declarations: settings
                 .tools
                 .iter()
@@ -109,25 +109,23 @@ impl LanguageModelAgent {
         })
     }
 
-    fn build_request(&self, state: &State, last_messages: Vec<Value>) -> Value {
+    /// Returns this process's slots at the model's endpoints.
+    pub fn get_capacity(&self) -> kiln_endpoint::Capacity {
+        self.endpoints.get_capacity()
+    }
+
+    fn build_request(&self, state: &State, last_messages: Vec<Value>) -> ChatRequest {
         let instructions = json!({"role": "system", "content": self.settings.instructions});
         let messages: Vec<&Value> = [&instructions]
             .into_iter()
             .chain(state.history.iter().flatten())
             .chain(&last_messages)
             .collect();
-        let mut request = Value::from(self.settings.options.clone());
-        if request["max_completion_tokens"].is_null() && request["max_tokens"].is_null() {
-            request["max_tokens"] = 200.into();
+        ChatRequest {
+            messages: json!(messages),
+            tools: Some(json!(self.tool_declarations)),
+            requires_tool_call: self.replies.is_some(),
         }
-        if self.replies.is_some() && request["tool_choice"].is_null() {
-            request["tool_choice"] = "required".into();
-        }
-        request["model"] = self.settings.model.as_str().into();
-        request["messages"] = json!(messages);
-        request["tools"] = json!(self.tool_declarations);
-        request["stream"] = true.into();
-        request
     }
 
     /// Returns the reply that performs the valid ones of `calls`, if any. The model is told of the others.
@@ -307,7 +305,7 @@ impl LanguageModelAgent {
                 json!({"role": "user", "content": "(The caller has not heard that. Call a tool.)"});
             let request = self.build_request(state, Vec::from_iter(has_text.then_some(hint)));
             let calls = (self
-                .client
+                .endpoints
                 .stream_completion(&request, false, speech)
                 .await?)
                 .unwrap_or_default();
@@ -343,7 +341,7 @@ impl LanguageModelAgent {
             let request = self.build_request(state, continuation);
             let text_length = speech.get_text().len();
             let Some(calls) = self
-                .client
+                .endpoints
                 .stream_completion(&request, true, speech)
                 .await?
             else {

@@ -5,10 +5,12 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use eventsource_stream::Eventsource;
 use futures::StreamExt;
-use kiln_agent::Speech;
+use kiln_agent::{AgentError, Speech};
+use kiln_endpoint::{Capacity, Client, Endpoint, Endpoints, Failure};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Map, Value, json};
 
+use crate::settings::EndpointSettings;
 use crate::{Settings, build_client_builder, read_secret};
 
 const DEFAULT_TIMEOUT_MS: u32 = 10_000;
@@ -98,15 +100,94 @@ impl ReasoningFilter {
     }
 }
 
-pub(crate) struct ChatClient {
+/// The fields of a request that are the same for every endpoint.
+#[derive(Default)]
+pub(crate) struct ChatRequest {
+    pub messages: Value,
+    pub tools: Option<Value>,
+    pub requires_tool_call: bool,
+}
+
+/// An agent's model and its fallbacks.
+pub(crate) struct ChatEndpoints {
+    endpoints: Endpoints<ChatClient>,
+    /// The longest time until an endpoint accepts a request or the last has failed.
+    open_timeout: Duration,
+}
+
+impl ChatEndpoints {
+    pub fn new(settings: &Settings) -> Result<Self> {
+        let mut endpoints = Vec::new();
+        for (name, settings) in settings.list_endpoints() {
+            endpoints.push(Endpoint {
+                name,
+                max_concurrency: settings.max_concurrency,
+                client: ChatClient::new(settings)?,
+            });
+        }
+        Ok(Self {
+            open_timeout: endpoints
+                .iter()
+                .map(|endpoint| endpoint.client.timeout)
+                .sum(),
+            endpoints: Endpoints::new(endpoints),
+        })
+    }
+
+    pub fn get_capacity(&self) -> Capacity {
+        self.endpoints.get_capacity()
+    }
+
+    /// Streams the completion of `request`, to `speech` if `is_text_spoken`, and returns its tool calls,
+    /// or `None` if the token limit cut its text off.
+    /// No error quotes the response, which may repeat the caller's words.
+    pub async fn stream_completion(
+        &self,
+        request: &ChatRequest,
+        is_text_spoken: bool,
+        speech: &mut Speech,
+    ) -> Result<Option<Vec<FunctionCall>>, AgentError> {
+        speech.extend_timeout(self.open_timeout);
+        let (response, slot) = (self.endpoints)
+            .open_request(|client| client.send_request(request))
+            .await?;
+        let result = (slot
+            .get_client()
+            .read_completion(response, is_text_spoken, speech))
+        .await;
+        match &result {
+            Ok(_) => slot.record_success(),
+            Err(error) => slot.record_failure(error),
+        }
+        Ok(result?)
+    }
+}
+
+struct ChatClient {
     timeout: Duration,
     http: reqwest::Client,
     url: String,
     api_key: Option<String>,
+    model: String,
+    options: Map<String, Value>,
+}
+
+impl Client for ChatClient {
+    async fn send_probe(&self) -> Result<(), Failure> {
+        let request = ChatRequest {
+            messages: json!([{"role": "user", "content": "Say OK."}]),
+            ..Default::default()
+        };
+        let response = self.send_request(&request).await?;
+        let result = (self.read_completion(response, false, &mut Speech::new("", drop))).await;
+        result
+            .map(drop)
+            .map_err(|error| Failure::Unavailable(error.into()))
+    }
 }
 
 impl ChatClient {
-    pub fn new(settings: &Settings) -> Result<Self> {
+    fn new(settings: EndpointSettings) -> Result<Self> {
         let timeout = Duration::from_millis(
             settings
                 .timeout_ms
@@ -121,24 +202,52 @@ impl ChatClient {
                 .build()?,
             url: format!("{}/chat/completions", settings.url.trim_end_matches('/')),
             api_key: read_secret(settings.api_key_env.as_deref())?,
+            model: settings.model,
+            options: settings.options,
         })
     }
 
-    /// Streams the completion of `request`, to `speech` if `is_text_spoken`, and returns its tool calls,
-    /// or `None` if the token limit cut its text off.
-    /// No error quotes the response, which may repeat the caller's words.
-    pub async fn stream_completion(
-        &self,
-        request: &Value,
-        is_text_spoken: bool,
-        speech: &mut Speech,
-    ) -> Result<Option<Vec<FunctionCall>>> {
-        speech.extend_timeout(self.timeout);
-        let mut builder = self.http.post(&self.url).json(request);
+    fn build_body(&self, request: &ChatRequest) -> Value {
+        let mut body = Value::from(self.options.clone());
+        if body["max_completion_tokens"].is_null() && body["max_tokens"].is_null() {
+            body["max_tokens"] = 200.into();
+        }
+        if request.requires_tool_call && body["tool_choice"].is_null() {
+            body["tool_choice"] = "required".into();
+        }
+        if let Some(tools) = &request.tools {
+            body["tools"] = tools.clone();
+        }
+        body["model"] = self.model.as_str().into();
+        body["messages"] = request.messages.clone();
+        body["stream"] = true.into();
+        body
+    }
+
+    async fn send_request(&self, request: &ChatRequest) -> Result<reqwest::Response, Failure> {
+        let mut builder = self.http.post(&self.url).json(&self.build_body(request));
         if let Some(api_key) = &self.api_key {
             builder = builder.bearer_auth(api_key);
         }
-        let response = builder.send().await?.error_for_status()?;
+        let response =
+            (builder.send().await).map_err(|error| Failure::Unavailable(error.into()))?;
+        let Err(error) = response.error_for_status_ref() else {
+            return Ok(response);
+        };
+        let retry_after = response.headers().get(reqwest::header::RETRY_AFTER);
+        Err(Failure::from_http_status(
+            response.status().as_u16(),
+            retry_after.and_then(|value| value.to_str().ok()),
+            error.into(),
+        ))
+    }
+
+    async fn read_completion(
+        &self,
+        response: reqwest::Response,
+        is_text_spoken: bool,
+        speech: &mut Speech,
+    ) -> Result<Option<Vec<FunctionCall>>> {
         let chunks =
             futures::stream::try_unfold((response, 0), |(mut response, byte_count)| async move {
                 ensure!(

@@ -1,6 +1,7 @@
 //! An `[agent.NAME.language_model]` table. `docs/language-model-agent.md` describes each key.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use anyhow::{Context, Result, ensure};
 use kiln_agent::{Prompts, Template};
@@ -19,9 +20,12 @@ const CLAIMS_API_PREFIX: &str = "/v1/";
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
-    pub(crate) url: String,
-    pub(crate) model: String,
-    pub(crate) api_key_env: Option<String>,
+    url: String,
+    model: String,
+    api_key_env: Option<String>,
+    max_concurrency: Option<NonZeroU32>,
+    #[serde(default, rename = "fallback")]
+    fallbacks: Vec<EndpointSettings>,
     pub(crate) instructions: String,
     pub(crate) prompts: BTreeMap<String, String>,
     /// The templates among which the model selects, by name.
@@ -29,11 +33,24 @@ pub struct Settings {
     pub(crate) replies: BTreeMap<String, String>,
     follow_up: Option<String>,
     apology: Option<String>,
-    pub(crate) timeout_ms: Option<std::num::NonZeroU32>,
+    timeout_ms: Option<NonZeroU32>,
     #[serde(default)]
-    pub(crate) options: Map<String, Value>,
+    options: Map<String, Value>,
     #[serde(default, rename = "tool")]
     pub(crate) tools: BTreeMap<String, ToolSettings>,
+}
+
+/// One server. A fallback inherits no key, because it may belong to another provider.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EndpointSettings {
+    pub url: String,
+    pub model: String,
+    pub api_key_env: Option<String>,
+    pub max_concurrency: Option<NonZeroU32>,
+    pub timeout_ms: Option<NonZeroU32>,
+    #[serde(default)]
+    pub options: Map<String, Value>,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -141,11 +158,13 @@ pub(crate) enum ParameterKind {
 impl Settings {
     /// Checks everything that needs no secret or connection.
     pub fn validate(&self) -> Result<()> {
-        ensure!(
-            is_http_url(&self.url),
-            "`url`: {:?} is not an http or https URL",
-            self.url
-        );
+        for (key, endpoint) in self.list_endpoints() {
+            ensure!(
+                is_http_url(&endpoint.url),
+                "`{key}`: {:?} is not an http or https URL",
+                endpoint.url
+            );
+        }
         Prompts::from_texts(&self.prompts).context("`prompts`")?;
         for (name, template) in &self.replies {
             ensure!(!template.trim().is_empty(), "`replies.{name}` is empty");
@@ -162,6 +181,23 @@ impl Settings {
                 .with_context(|| format!("`tool.{name}`"))?;
         }
         Ok(())
+    }
+
+    /// Lists the endpoints in the order of preference, each with the key of its URL.
+    pub(crate) fn list_endpoints(&self) -> Vec<(String, EndpointSettings)> {
+        let first = EndpointSettings {
+            url: self.url.clone(),
+            model: self.model.clone(),
+            api_key_env: self.api_key_env.clone(),
+            max_concurrency: self.max_concurrency,
+            timeout_ms: self.timeout_ms,
+            options: self.options.clone(),
+        };
+        let fallbacks = (self.fallbacks.iter().enumerate())
+            .map(|(index, endpoint)| (format!("fallback[{index}].url"), endpoint.clone()));
+        std::iter::once(("url".into(), first))
+            .chain(fallbacks)
+            .collect()
     }
 
     pub(crate) fn get_follow_up(&self) -> &str {

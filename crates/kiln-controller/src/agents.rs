@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use kiln_call::{PromptKind, Prompts};
 use kiln_protocol::dialogue::AgentId;
-use kiln_protocol::node::Problem;
+use kiln_protocol::node::{NodeStatus, Problem};
 use kiln_protocol::record::{Record, record};
 use kiln_protocol::worker::{Request, Response, request};
 use kiln_protocol::{DEFAULT_AGENT, Timestamp, normalize_dialled_number};
 
+use crate::admission::{Admission, AgentBudget};
 use crate::prompts::PromptSynthesis;
 use crate::scheduler::Scheduler;
 
@@ -34,6 +35,7 @@ struct Agent {
     needs_synthesis: bool,
     synthesis: Option<(PromptSynthesis, Prompts)>,
     has_prompts: bool,
+    budget: AgentBudget,
     /// While the agent is selected, its prompts are in the calls' context instead.
     prompts: Prompts,
 }
@@ -94,14 +96,47 @@ impl Agents {
     }
 
     /// Returns the agent that answers `dialled_number`, or `None` if it cannot take a call.
-    pub fn route_call(&self, dialled_number: &str, scheduler: &Scheduler) -> Option<CallAgent> {
+    pub fn route_call(&mut self, dialled_number: &str, scheduler: &Scheduler) -> Option<CallAgent> {
         let route = self
             .routes
             .get(&normalize_dialled_number(dialled_number))
             .or(self.routes.get("*"));
         let route = route.copied().unwrap_or_default();
-        (route.index == 0 || self.agents[route.index as usize].is_available(scheduler))
-            .then_some(route)
+        let agent = &mut self.agents[route.index as usize];
+        if route.index > 0 {
+            agent
+                .is_available(scheduler)
+                .then(|| agent.budget.add_call())?;
+        }
+        Some(route)
+    }
+
+    /// Updates the named agents' budgets. `list_calls` returns the indexes of an agent's hosted calls.
+    pub fn record_samples(
+        &mut self,
+        scheduler: &Scheduler,
+        admission: &Admission,
+        list_calls: impl Fn(CallAgent) -> Vec<usize>,
+        now: Timestamp,
+    ) {
+        for (agent, index) in self.agents.iter_mut().zip(0..).skip(1) {
+            let calls = (list_calls(CallAgent { index }).into_iter()).filter_map(|call_index| {
+                Some((
+                    call_index,
+                    admission.reservations.is_established(call_index, now)?,
+                ))
+            });
+            let mut sample =
+                scheduler.sample_agent(&agent.name, admission.count_connected_controllers(), calls);
+            let ringing_calls =
+                (admission.ringing_calls.iter()).filter(|call| call.agent.index == index);
+            sample.call_count += ringing_calls.count() as u32;
+            (agent.budget).record_sample(
+                sample,
+                admission.settings.planned_utilization,
+                admission.compute_share(),
+            );
+        }
     }
 
     /// Returns the bits of the named agents whose calls can be served.
@@ -198,26 +233,28 @@ impl Agents {
         }
     }
 
-    /// Lists the named agents whose calls are refused.
-    pub fn iter_problems(&self, scheduler: &Scheduler) -> impl Iterator<Item = Problem> {
-        let has_number = |index| {
-            self.routes
-                .values()
-                .any(|route| route.index as usize == index)
-        };
-        (self.agents.iter().enumerate().skip(1))
-            .filter(move |(index, agent)| has_number(*index) && !agent.is_available(scheduler))
-            .map(|(_, agent)| Problem {
-                kind: "agent_unavailable".into(),
-                subject: agent.name.clone(),
-                detail: "calls to its numbers are refused, because its workers are absent or full"
-                    .into(),
-            })
+    /// Reports the budget of each named agent that has a number, and whether its calls are refused.
+    pub fn write_status(&self, scheduler: &Scheduler, status: &mut NodeStatus) {
+        for (agent, index) in self.agents.iter().zip(0..).skip(1) {
+            if !self.routes.values().any(|route| route.index == index) {
+                continue;
+            }
+            let budget = agent.budget.get_budget();
+            let name = format!("agent_call_budget{{agent={:?}}}", agent.name);
+            status.gauges.insert(name, budget.limit.into());
+            if !agent.is_available(scheduler) {
+                status.problems.push(Problem {
+                    kind: "agent_unavailable".into(),
+                    subject: agent.name.clone(),
+                    detail: "calls to its numbers are refused, because its workers or its model's endpoints are absent, failing or full".into(),
+                });
+            }
+        }
     }
 }
 
 impl Agent {
     fn is_available(&self, scheduler: &Scheduler) -> bool {
-        self.has_prompts && scheduler.has_agent_capacity(&self.name)
+        self.has_prompts && scheduler.reaches_agent(&self.name) && self.budget.has_room()
     }
 }

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Instant;
 
-use kiln_agent::{AnyAgent, Speech};
+use kiln_agent::{AnyAgent, Speech, StepError};
+use kiln_endpoint::{Capacity, NoCapacity};
 use kiln_net::NodeHandle;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Stage;
@@ -22,6 +23,7 @@ const SLOT_COUNT: u32 = 256;
 /// The [`Model`] that runs an [`AnyAgent`].
 pub struct AgentModel {
     agent: AnyAgent,
+    capacity: Option<Capacity>,
     runtime: Runtime,
     tasks: FxHashMap<JobId, JoinHandle<()>>,
     queue: EventQueue,
@@ -59,11 +61,22 @@ impl AgentModel {
         let runtime = crate::tool::build_runtime("agent")?;
         Ok(Self {
             agent,
+            capacity: None,
             runtime,
             tasks: FxHashMap::default(),
             queue: EventQueue { sender, node },
             receiver,
         })
+    }
+
+    /// Takes the slots from the `capacity` of the agent's endpoints, if it has any.
+    #[must_use]
+    pub fn with_capacity(self, capacity: Option<Capacity>) -> Self {
+        if let Some(capacity) = &capacity {
+            let node = self.queue.node.clone();
+            capacity.set_listener(move || node.wake());
+        }
+        Self { capacity, ..self }
     }
 }
 
@@ -73,7 +86,7 @@ impl Model for AgentModel {
     }
 
     fn slot_count(&self) -> u32 {
-        SLOT_COUNT
+        (self.capacity.as_ref()).map_or(SLOT_COUNT, Capacity::count_slots)
     }
 
     fn start_job(&mut self, _now: Timestamp, job_id: JobId, request: Request) {
@@ -108,6 +121,7 @@ impl Model for AgentModel {
             };
             let response = match result {
                 Ok((text, plan)) => build_words(text, Some(plan)),
+                Err(StepError::Agent(error)) if error.is::<NoCapacity>() => build_failure(FailureReason::QueueFull),
                 Err(error) => {
                     tracing::warn!(call_id = %request.call_id, turn = request.turn, %error, "dialogue step failed");
                     build_failure(FailureReason::Error)

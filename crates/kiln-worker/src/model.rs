@@ -27,7 +27,7 @@ pub trait Model {
     /// The stage whose requests the model serves.
     fn stage(&self) -> Stage;
 
-    /// The number of jobs that may run at once.
+    /// The number of jobs that may run at once. It may change, and be 0.
     fn slot_count(&self) -> u32;
 
     /// For a model whose slots share a few cores: the longest normal time to a first response or a

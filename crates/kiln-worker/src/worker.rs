@@ -28,6 +28,8 @@ const PREFETCH_TOLERANCE: Duration = Duration::from_millis(400);
 pub struct Worker<M> {
     model: M,
     process_id: u64,
+    /// The model's slots when the controllers were last told.
+    slot_count: u32,
     connections: BTreeMap<ConnectionId, Connection>,
     /// Queued, running and aborting jobs.
     jobs: FxHashMap<JobId, Job>,
@@ -84,6 +86,7 @@ impl<M: Model> Worker<M> {
     /// Creates a worker. `process_id` must differ for each start of the process.
     pub fn new(model: M, process_id: u64) -> Self {
         Self {
+            slot_count: model.slot_count(),
             model,
             process_id,
             connections: BTreeMap::new(),
@@ -149,6 +152,10 @@ impl<M: Model> Worker<M> {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.drain_model_events(now);
         self.schedule_jobs(now);
+        let slot_count = self.model.slot_count();
+        if std::mem::replace(&mut self.slot_count, slot_count) != slot_count {
+            self.broadcast_load();
+        }
     }
 
     /// Refuses new requests from now on and tells the controllers. Accepted requests finish.

@@ -26,6 +26,8 @@ pub struct Application<'a> {
     pub(crate) build_toolbox: Box<ToolboxBuilder<'a>>,
     pub(crate) build_test_system: Option<fn() -> TestSystem>,
     pub(crate) build_caller: Option<CallerBuilder>,
+    /// The slots at the endpoints of a language-model agent.
+    pub(crate) capacity: Option<kiln_endpoint::Capacity>,
 }
 
 impl<'a> Application<'a> {
@@ -45,6 +47,7 @@ impl<'a> Application<'a> {
             build_toolbox: Box::new(|_, _| Ok(Toolbox::default())),
             build_test_system: None,
             build_caller: None,
+            capacity: None,
         }
     }
 

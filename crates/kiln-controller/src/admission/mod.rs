@@ -3,6 +3,7 @@
 //! Each resource estimates the calls that it can serve, and the cluster's limit is the lowest.
 //! Controllers share the cluster's headroom and its admission rate in proportion to their own limits.
 
+mod agent_pools;
 mod pools;
 mod reservations;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use kiln_liveness::{
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::ClientReport;
 
+pub(crate) use self::agent_pools::{AgentBudget, AgentSample};
 use self::pools::PoolLimits;
 pub(crate) use self::pools::{PoolSample, PoolSamples};
 pub(crate) use self::reservations::Reservations;
@@ -213,6 +215,11 @@ impl Admission {
             .record_samples(pools, &self.reservations, own_share);
     }
 
+    /// Returns this controller's share of a limit that holds for the whole cluster.
+    pub fn compute_share(&self) -> f64 {
+        f64::from(self.get_load().limit) / f64::from(self.compute_cluster_load().limit)
+    }
+
     fn compute_cluster_load(&self) -> Load {
         let own_load = self.get_load();
         match self.cluster {
@@ -251,7 +258,7 @@ impl Admission {
         (self.cluster, self.log_limit) = (report, log_limit);
         let (own_load, cluster_load) = (self.get_load(), self.compute_cluster_load());
         let (limit, refusal) = self.compute_cluster_limit();
-        let share = f64::from(own_load.limit) / f64::from(cluster_load.limit);
+        let share = self.compute_share();
         let headroom = f64::from(limit) - f64::from(cluster_load.call_count);
         let quota = (f64::from(own_load.call_count) + share * headroom).ceil() as u32;
         self.quota = if quota <= own_load.limit {

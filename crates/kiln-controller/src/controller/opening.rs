@@ -65,6 +65,8 @@ impl Controller {
                     self.admission.reservations.is_established(index, now)
                 });
             self.admission.record_pool_samples(&samples, now);
+            let list_calls = |agent| self.calls.find_indexes(|hosted| hosted.agent == agent);
+            (self.agents).record_samples(&self.scheduler, &self.admission, list_calls, now);
         }
         if self.clients.poll_report_change() {
             self.admission.update_quota(

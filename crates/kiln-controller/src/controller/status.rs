@@ -139,9 +139,7 @@ impl Controller {
             .extend(histograms.map(|(name, histogram)| (name.to_owned(), histogram.clone())));
         self.clients.write_status(&mut status);
         self.scheduler.add_to_status(&mut status);
-        status
-            .problems
-            .extend(self.agents.iter_problems(&self.scheduler));
+        self.agents.write_status(&self.scheduler, &mut status);
         status
     }
 }

@@ -8,10 +8,9 @@ use super::Scheduler;
 use super::job::Job;
 use super::pool::Pool;
 use super::worker::Worker;
+use crate::admission::AgentSample;
 use crate::error::ProtocolError;
 
-/// A named agent gets no new call while this share of its slots is busy.
-const MAX_UTILIZATION: f64 = 0.85;
 /// Bounds the pools and the metrics that peers can cause.
 const MAX_POOL_COUNT: usize = 512;
 
@@ -76,23 +75,40 @@ impl Scheduler {
         self.declared_prompts.pop_front()
     }
 
-    /// Returns whether the workers of the named agent `name` can take another call.
-    pub fn has_agent_capacity(&self, name: &str) -> bool {
-        self.has_agent_workers(name, MAX_UTILIZATION)
-    }
-
     /// Returns whether the named agent `name` has an available worker of each of its stages.
+    /// It needs `tool` workers once it has had one, or has requested a tool.
     pub fn reaches_agent(&self, name: &str) -> bool {
-        self.has_agent_workers(name, f64::INFINITY)
-    }
-
-    /// An agent needs `tool` workers once it has had one, or has requested a tool.
-    fn has_agent_workers(&self, name: &str, max_utilization: f64) -> bool {
         let mut pools = (self.pools.iter()).filter(|pool| pool.agent_name.as_deref() == Some(name));
         pools.clone().any(|pool| pool.stage == Stage::Reasoning)
-            && pools.all(|pool| {
-                pool.get_available_count() > 0 && pool.recent_utilization < max_utilization
-            })
+            && pools.all(|pool| pool.get_available_count() > 0)
+    }
+
+    /// Samples the `reasoning` pool of the named agent `name`. `calls` has the index of each of its
+    /// calls, and whether that is established.
+    pub fn sample_agent(
+        &self,
+        name: &str,
+        controller_count: u32,
+        calls: impl Iterator<Item = (usize, bool)>,
+    ) -> AgentSample {
+        let mut sample = AgentSample::default();
+        if let Some(pool) = (self.pools.iter())
+            .find(|pool| pool.stage == Stage::Reasoning && pool.agent_name.as_deref() == Some(name))
+        {
+            sample.slot_count = pool.estimate_cluster_slots(controller_count);
+            sample.utilization = pool.recent_utilization;
+        }
+        for (call_index, is_established) in calls {
+            sample.call_count += 1;
+            if is_established {
+                let jobs = (self.jobs_by_call.get(&call_index).into_iter().flatten())
+                    .map(|(_, job_index)| &self.jobs[*job_index])
+                    .filter(|job| job.stage == Stage::Reasoning && !job.dispatches.is_empty());
+                sample.established_count += 1;
+                sample.established_request_count += jobs.count() as f64;
+            }
+        }
+        sample
     }
 }
 

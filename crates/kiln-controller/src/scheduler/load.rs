@@ -2,15 +2,36 @@
 
 use kiln_call::LoadHint;
 use kiln_protocol::ZONE_COUNT;
-use kiln_protocol::node::{NodeStatus, Stage};
+use kiln_protocol::node::{NodeStatus, Stage, WorkerLoad};
 
 use super::Scheduler;
+use super::pool::Pool;
 use super::worker::Health;
 use crate::admission::{PoolSample, PoolSamples};
 
 /// Utilization range over which the confidence needed to speculate rises from 0 to 1.
 const SPECULATION_RAMP: f64 = 0.15;
 const TTS_SATURATED_UTILIZATION: f64 = 1.02;
+
+impl Pool {
+    fn iter_available_loads(&self) -> impl Iterator<Item = &WorkerLoad> {
+        let workers = self.workers.iter().map(|(_, worker)| worker);
+        workers
+            .filter(|worker| worker.is_available())
+            .map(|worker| &worker.load)
+    }
+
+    /// A worker that dials a subset of the controllers stands for those that dial the others.
+    pub(super) fn estimate_cluster_slots(&self, controller_count: u32) -> f64 {
+        let count_slots = |load: &WorkerLoad| {
+            let weight =
+                f64::from(controller_count) / f64::from(load.controller_count.max(ZONE_COUNT));
+            let slot_count = (load.external_slot_count.unwrap_or(u32::MAX)).min(load.slot_count);
+            weight.max(1.0) * f64::from(slot_count)
+        };
+        self.iter_available_loads().map(count_slots).sum()
+    }
+}
 
 impl Scheduler {
     pub fn has_every_stage(&self) -> bool {
@@ -32,27 +53,14 @@ impl Scheduler {
     ) -> PoolSamples {
         let mut samples = Stage::ALL.map(|stage| {
             let pool = &self.pools[stage as usize];
-            let mut sample = PoolSample::default();
-            for (_, worker) in pool
-                .workers
-                .iter()
-                .filter(|(_, worker)| worker.is_available())
-            {
-                let load = &worker.load;
-                // A worker that dials a subset of the controllers stands for those that dial the others.
-                let weight = (f64::from(controller_count)
-                    / f64::from(load.controller_count.max(ZONE_COUNT)))
-                .max(1.0);
-                sample.slot_count += weight
-                    * f64::from(
-                        load.external_slot_count
-                            .unwrap_or(u32::MAX)
-                            .min(load.slot_count),
-                    );
-                sample.loop_utilization += f64::from(load.loop_utilization().clamp(0.0, 1.0))
-                    / pool.get_available_count() as f64;
+            let loop_utilizations = (pool.iter_available_loads())
+                .map(|load| f64::from(load.loop_utilization().clamp(0.0, 1.0)));
+            PoolSample {
+                slot_count: pool.estimate_cluster_slots(controller_count),
+                loop_utilization: loop_utilizations.sum::<f64>()
+                    / pool.get_available_count().max(1) as f64,
+                ..Default::default()
             }
-            sample
         });
         for (_, job) in self.jobs.iter().filter(|(_, job)| {
             !job.dispatches.is_empty() && !job.is_background() && job.pool_index < Stage::ALL.len()

@@ -1,4 +1,4 @@
-//! Runs the calls' stage requests on workers. `docs/scheduling.md` describes the policies.
+//! Runs the calls' stage requests on workers. `docs/model-pools.md` describes the policies.
 
 mod agents;
 mod failure_budget;

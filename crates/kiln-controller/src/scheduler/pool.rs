@@ -29,6 +29,8 @@ pub(super) const MAX_PLAYOUT_GAP: Duration = Duration::from_millis(2000);
 /// by `DEFERRAL_RAMP`. So controllers that share workers serve the earliest deadlines without coordination.
 const DEFERRAL_RAMP_DURATION: Duration = Duration::from_millis(3200);
 const DEFERRAL_RAMP: f64 = 0.22;
+/// Hedges stop for this long after a refusal, which shows a full queue or an endpoint's rate limit.
+const HEDGE_PAUSE: Duration = Duration::from_secs(10);
 pub(super) const MAX_HEDGE_TOKENS: f64 = 20.0;
 
 #[derive(Default)]
@@ -80,6 +82,8 @@ pub(super) struct Pool {
     /// A worker has left a probe unanswered for the probe timeout since the last check.
     pub has_new_silence: bool,
     hedge_tokens: f64,
+    /// When a worker last refused a request for lack of capacity.
+    pub refused_at: Option<Timestamp>,
     /// Requests of all controllers at the last check, plus this controller's changes since.
     request_count: f64,
     slot_count: f64,
@@ -117,6 +121,7 @@ impl Pool {
             latency: LatencyWindow::default(),
             has_new_silence: false,
             hedge_tokens: 0.0,
+            refused_at: None,
             request_count: 0.0,
             slot_count: 0.0,
             own_slot_count: 0.0,
@@ -253,6 +258,7 @@ impl Pool {
             .is_some_and(|(latest_start, _)| *latest_start <= now + MAX_PLAYOUT_GAP);
         self.hedge_tokens >= 1.0
             && !is_playout_waiting
+            && (self.refused_at).is_none_or(|time| now - time >= HEDGE_PAUSE)
             && self.latency.compute_time.is_none()
             && self.is_below(settings.hedge_max_utilization)
     }

@@ -126,6 +126,9 @@ impl Scheduler {
             _ => FailureCause::Error,
         };
         let job = &self.jobs[job_index];
+        if reason == FailureReason::QueueFull {
+            self.pools[job.pool_index].refused_at = Some(now);
+        }
         // A request that has failed before says nothing about this worker.
         if reason != FailureReason::Preempted && !job.budget.has_failures() {
             self.pools[job.pool_index].record_result(worker_index, true, now);

@@ -452,6 +452,24 @@ fn refused_request_is_resent_after_a_backoff() {
 }
 
 #[test]
+fn refusal_stops_hedges_for_ten_seconds() {
+    let mut fixture = Fixture::with_history(3);
+    let refused = fixture.dispatch_request(0);
+    let failure = Failure {
+        reason: FailureReason::QueueFull.into(),
+    };
+    fixture.send_response(&refused, response::Kind::Failure(failure));
+    (fixture.scheduler).cancel_request(CALL_INDEX, 0, fixture.now);
+    for (request_id, expected_hedge_count) in [(1, 0), (2, 1)] {
+        fixture.dispatch_request(request_id);
+        fixture.advance_time(200);
+        assert_eq!(fixture.requests.len(), expected_hedge_count);
+        (fixture.scheduler).cancel_request(CALL_INDEX, request_id, fixture.now);
+        fixture.advance_time(10_000);
+    }
+}
+
+#[test]
 fn request_waits_for_a_replacement_of_a_draining_worker() {
     let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
     fixture.send_message(

@@ -4,7 +4,8 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use kiln_agent::Toolbox;
-use kiln_cluster::{ClusterConfig, NodeKind};
+use kiln_cluster::{ClusterConfig, Host, HostState, NodeKind, NodeSpec};
+use kiln_endpoint::Share;
 use kiln_language_model::{LanguageModelAgent, Settings};
 use kiln_protocol::DEFAULT_AGENT;
 use kiln_protocol::node::Stage;
@@ -79,6 +80,22 @@ pub(super) fn join_workers(threads: Vec<WorkerThread>) -> Result<()> {
         .try_for_each(|thread| thread.join().expect("a panic aborts the process"))?)
 }
 
+/// Returns the position of `worker` among the running workers of its stage, in an order that alternates between zones.
+fn compute_endpoint_share(config: &ClusterConfig, worker: &NodeSpec) -> Share {
+    let is_running = |peer: &NodeSpec| {
+        let state = (config.topology.find_host(&peer.host)).and_then(Host::get_state);
+        peer.host == worker.host || state.is_none_or(HostState::is_running)
+    };
+    let peers = (config.topology).iter_selected_nodes(|kind| kind == worker.kind);
+    let mut peers = Vec::from_iter(peers.filter(is_running));
+    peers.sort_by_key(|peer| (peer.index_in_zone, peer.zone));
+    let index = peers.iter().position(|peer| peer.name == worker.name);
+    Share {
+        index: index.unwrap_or(peers.len()) as u32,
+        worker_count: peers.len() as u32,
+    }
+}
+
 /// Starts a worker that serves every controller.
 fn spawn_worker(
     parent: &NodeContext,
@@ -95,14 +112,29 @@ fn spawn_worker(
         agent: Some(application.agent.build_description(name)),
         ..Default::default()
     };
-    let (agent, node) = (
-        application.agent.clone(),
-        NodeContext { config, spec }.start_node()?,
-    );
+    let (agent, capacity) = (application.agent.clone(), application.capacity.clone());
+    if let Some(capacity) = capacity
+        .as_ref()
+        .filter(|_| !config.settings.pools.is_empty())
+    {
+        // The other workers may not know of this one yet.
+        capacity.release_limited_slots();
+    }
+    let (shared_capacity, parent_spec) = (capacity.clone(), parent.spec.clone());
+    let node = NodeContext { config, spec }.start_node_with_reload(move |context| {
+        if let Some(capacity) = &shared_capacity {
+            capacity.set_share(compute_endpoint_share(&context.config, &parent_spec));
+        }
+        Ok(())
+    })?;
     let handle = node.handle();
     Ok(std::thread::spawn(move || match toolbox {
         Some(toolbox) => kiln_worker::run(settings, node, ToolModel::new(toolbox, handle)?),
-        None => kiln_worker::run(settings, node, AgentModel::new(agent, handle)?),
+        None => kiln_worker::run(
+            settings,
+            node,
+            AgentModel::new(agent, handle)?.with_capacity(capacity),
+        ),
     }))
 }
 
@@ -151,7 +183,9 @@ pub(crate) fn load_language_model(
     let settings: Settings = config.parse_section(&key, table)?;
     let agent = LanguageModelAgent::new(settings.clone())
         .with_context(|| format!("{}: `{key}`", config.path.display()))?;
+    let capacity = agent.get_capacity();
     let mut application = Application::from_streaming(agent);
+    application.capacity = Some(capacity);
     application.build_toolbox = Box::new(move |backend, _| {
         let (url, token) = backend.map(|backend| (backend.url, backend.token)).unzip();
         kiln_language_model::build_toolbox(&settings, url.as_deref(), token.flatten().as_deref())

@@ -152,12 +152,12 @@ fn status_has_the_newest_tool_version_of_each_agent() {
 fn agent_that_has_lost_its_tool_workers_takes_no_call() {
     let mut fixture = Fixture::new(Stage::Reasoning, 0, SchedulerSettings::default());
     fixture.connect_agent_worker(0, "booking", 0);
-    assert!(fixture.scheduler.has_agent_capacity("booking"));
+    assert!(fixture.scheduler.reaches_agent("booking"));
     fixture.stage = Stage::Tool;
     fixture.connect_agent_worker(1, "booking", 0);
-    assert!(fixture.scheduler.has_agent_capacity("booking"));
+    assert!(fixture.scheduler.reaches_agent("booking"));
     fixture.disconnect_worker(1);
-    assert!(!fixture.scheduler.has_agent_capacity("booking"));
+    assert!(!fixture.scheduler.reaches_agent("booking"));
 }
 
 #[test]
