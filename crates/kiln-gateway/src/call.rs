@@ -94,8 +94,8 @@ enum Phase {
     Active,
     /// The signalling task is carrying out a transfer.
     Transferring(CloseReason),
-    /// The carrier is told of the end only after the close is durable, because until then
-    /// another gateway may turn out to own the call.
+    /// No further frame can be logged, so a caller who is still on the line is released: at once if this
+    /// gateway closes the call, and otherwise when its source has ended or its lease does.
     Closing(CloseReason),
     /// The media path is gone. The call is left open once its frames are acknowledged.
     Disconnected,
@@ -241,11 +241,12 @@ impl Call {
                 self.requested_end = Some(reason);
                 self.advance_requested_end(now, context);
             }
+            // The controller repeats the request if it still applies.
+            ClientEvent::Resumed { .. } => self.requested_end = None,
             ClientEvent::MoveRequested { .. } => self.redirect_stream(now),
             ClientEvent::Ended { outcome, .. } => self.handle_ended(now, context, outcome),
             ClientEvent::EndRequested { .. }
             | ClientEvent::Adoptable { .. }
-            | ClientEvent::Resumed { .. }
             | ClientEvent::Invited(_) => {}
         }
     }
@@ -253,15 +254,21 @@ impl Call {
     /// Hangs up or transfers once the carrier has played the agent's last words.
     #[inline]
     fn advance_requested_end(&mut self, now: Timestamp, context: &mut Context) {
-        match self.requested_end.take_if(|_| !self.media.is_playing()) {
-            None => {}
-            Some(_) if self.phase != Phase::Active => {}
-            Some(reason @ (CloseReason::Transferred | CloseReason::PlatformFailure)) => {
+        let Some(reason) = self.requested_end.filter(|_| !self.media.is_playing()) else {
+            return;
+        };
+        match (reason, self.check_ownership(now, context)) {
+            _ if self.phase != Phase::Active => {}
+            (CloseReason::Transferred | CloseReason::PlatformFailure, _) => {
                 self.phase = Phase::Transferring(reason);
                 self.notify_leg(LegEvent::TransferRequested(reason));
             }
-            Some(reason) => self.close(now, context, reason),
+            // The call may continue at another gateway, so its frames must still be logged.
+            (_, None) => return,
+            (_, Some(false)) => {}
+            (_, Some(true)) => self.close(now, context, reason),
         }
+        self.requested_end = None;
     }
 
     fn flush_frames(&mut self, now: Timestamp, context: &mut Context) {
@@ -358,6 +365,18 @@ impl Call {
         self.flush_frames(now, context);
         self.phase = Phase::Closing(reason);
         context.driver.client.close_call(now, self.handle, reason);
+        if self.is_discarding_caller() {
+            self.release_carrier(LegOutcome::Completed);
+        }
+    }
+
+    /// Returns whether the agent has ended the call while the caller's audio still arrives here.
+    fn is_discarding_caller(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::Closing(CloseReason::AgentHungUp | CloseReason::Transferred)
+        ) && self.role.serves_caller()
+            && !matches!(self.media, Media::None)
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {

@@ -30,7 +30,11 @@ impl Call {
         if self.phase == Phase::Released {
             return;
         }
-        if !context.driver.client.is_stalled(now, self.handle) {
+        let client = &context.driver.client;
+        if self.is_discarding_caller() && !client.has_lease(now, self.handle) {
+            return self.release_carrier(LegOutcome::Completed);
+        }
+        if !client.is_stalled(now, self.handle) {
             return self.cancel_apology(context);
         }
         match self.phase {
@@ -40,6 +44,10 @@ impl Call {
                 context.driver.client.abandon_call(self.handle);
             }
             Phase::Active | Phase::Transferring(_) if !self.role.serves_caller() => {}
+            // The caller has heard the agent's last words, so no apology is due.
+            Phase::Active if self.requested_end == Some(CloseReason::AgentHungUp) => {
+                self.close(now, context, CloseReason::AgentHungUp)
+            }
             Phase::Active | Phase::Transferring(_) => self.start_apology(now, context),
             Phase::Closing(reason) => {
                 context.metrics.failed_count +=
@@ -66,7 +74,7 @@ impl Call {
         }
     }
 
-    fn release_carrier(&mut self, outcome: LegOutcome) {
+    pub(super) fn release_carrier(&mut self, outcome: LegOutcome) {
         self.media = Media::None;
         self.end_leg(outcome);
     }

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use kiln_bench::timeline::CallEvent;
 use kiln_protocol::record::record::Kind;
 use kiln_sim::{
-    Action, Fault, NodeKind, Outcome, Protocol, Scenario, Target, Trigger, run_scenario,
+    Action, Fault, NodeKind, Outcome, Protocol, Scenario, Target, TraceEntry, TraceEvent, Trigger,
+    run_scenario,
 };
 
 const CARRIERS: [Protocol; 2] = [Protocol::Sip, Protocol::Twilio];
@@ -129,11 +131,9 @@ fn caller_still_hears_the_agent_while_the_carrier_rejects_every_handover() {
         .push(build_fault(Action::Drain, &[0], 8, 20));
     // The calls fail when the gateway exits, 20 s into the drain.
     let count_replies = |scenario: &Scenario| {
-        let is_reply = |entry: &kiln_sim::TraceEntry| {
-            matches!(
-                entry.event,
-                kiln_sim::TraceEvent::Caller(_, kiln_bench::timeline::CallEvent::TurnEnded)
-            ) && entry.time < Duration::from_secs(28)
+        let is_reply = |entry: &TraceEntry| {
+            matches!(entry.event, TraceEvent::Caller(_, CallEvent::TurnEnded))
+                && entry.time < Duration::from_secs(28)
         };
         let outcome = run_scenario(scenario);
         (
@@ -214,6 +214,43 @@ fn audio_after_a_rejected_bye_is_logged() {
     let mut failures = outcome.failures;
     failures.retain(|failure| failure.check != "no_progress");
     assert_eq!(failures, []);
+}
+
+#[test]
+fn no_audio_is_discarded_while_the_close_after_a_hang_up_is_delayed() {
+    for protocol in CARRIERS {
+        let mut scenario = Scenario::new(1, Duration::from_secs(90));
+        scenario.protocol = protocol;
+        for caller in scenario.workload.caller_types.values_mut() {
+            caller.call_duration_s = kiln_models::LogNormal::new(10.0, 10.0).unwrap();
+        }
+        let close_time = find_hang_up_time(&run_without_failures(&scenario));
+        let replicas = Target::Nodes((0..3).map(NodeKind::Log).collect());
+        let gateways = Target::Nodes((0..3).map(NodeKind::Gateway).collect());
+        for (action, target) in [(Action::Pause, replicas), (Action::Partition, gateways)] {
+            for lead_ms in [3, 10, 30, 300] {
+                scenario.faults = vec![Fault {
+                    delay: close_time - Duration::from_millis(lead_ms),
+                    target: target.clone(),
+                    ..build_fault(action, &[], 0, 4)
+                }];
+                let mut failures = run_scenario(&scenario).failures;
+                failures.retain(|failure| failure.check != "no_progress");
+                assert_eq!(failures, [], "{protocol:?} {action:?} {lead_ms}");
+            }
+        }
+    }
+}
+
+/// Returns when the agent first hung up.
+fn find_hang_up_time(outcome: &Outcome) -> Duration {
+    let is_hang_up = |entry: &&TraceEntry| {
+        matches!(
+            entry.event,
+            TraceEvent::Caller(_, CallEvent::Disconnected(_))
+        )
+    };
+    outcome.trace.iter().find(is_hang_up).unwrap().time
 }
 
 #[test]
