@@ -107,9 +107,11 @@ pub(crate) struct Speech {
     /// The business key of the last request, and its requests since the last decision.
     requested_key: String,
     request_count: u32,
-    /// The requests that `request_count` omits, because a turn for the agent came before their terms,
+    /// The requests that `request_count` omits, because a turn for the agent ended them,
     /// or the hold after their key was not heard in full.
-    unheard_request_count: u32,
+    uncounted_request_count: u32,
+    /// The agent has had no turn since the last request.
+    is_request_open: bool,
     /// The outcome that precedes the agent's last reply.
     pub outcome_text: String,
     /// The caller's words from a refusal on, which templates answered and the agent has not received.
@@ -123,11 +125,7 @@ impl Speech {
     pub fn add_step(&mut self, step: &StepCommitted, business_key: &str, terms: &str) {
         let is_agent_turn =
             step.step == 0 && (step.consent.is_none() || step.plan.consent.is_some());
-        if is_agent_turn
-            && self
-                .get_next_mark()
-                .is_some_and(|pending| pending.mark == ConsentMark::Terms)
-        {
+        if is_agent_turn && std::mem::take(&mut self.is_request_open) {
             self.discount_request();
         }
         self.marks.clear();
@@ -152,7 +150,7 @@ impl Speech {
         match consent.kind() {
             ConsentStepKind::Request => {
                 let terms_end_index = word_count - consent.question_word_count;
-                self.request_count += 1;
+                (self.request_count, self.is_request_open) = (self.request_count + 1, true);
                 self.preface_word_count = terms_end_index.saturating_sub(count_words(terms));
                 self.terms_start_frame = None;
                 self.marks.extend([
@@ -170,8 +168,8 @@ impl Speech {
 
     /// Takes the last request off the count towards the transfer, a limited number of times.
     pub fn discount_request(&mut self) {
-        if self.unheard_request_count < MAX_REQUEST_COUNT {
-            self.unheard_request_count += 1;
+        if self.uncounted_request_count < MAX_REQUEST_COUNT {
+            self.uncounted_request_count += 1;
             self.request_count = self.request_count.saturating_sub(1);
         }
     }
@@ -250,7 +248,8 @@ impl Speech {
     }
 
     pub fn reset_request_count(&mut self) {
-        (self.request_count, self.unheard_request_count) = (0, 0);
+        (self.request_count, self.uncounted_request_count) = (0, 0);
+        self.is_request_open = false;
     }
 
     /// Returns `kind`, or a transfer if the caller has had the last request for `business_key`.

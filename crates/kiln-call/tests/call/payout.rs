@@ -287,3 +287,27 @@ fn answer_without_words_or_before_a_new_leg_gets_the_request_again() {
         assert_eq!(session.finish_call(), 1);
     }
 }
+
+#[test]
+fn caller_who_interrupts_her_holds_with_details_gets_twice_the_requests() {
+    for (interruption_count, payment_count) in
+        [(2 * MAX_REQUEST_COUNT - 1, 1), (2 * MAX_REQUEST_COUNT, 0)]
+    {
+        let mut session = Session::start_after_offer();
+        let mut reply = String::new();
+        for index in 0..interruption_count {
+            session.approve_payout();
+            session.send_silence(1_000);
+            reply = session.take_confirmed_turn(&format!(
+                "it soaked rug x{}",
+                char::from(b'a' + index as u8)
+            ));
+        }
+        assert_eq!(reply.contains("transferring you"), payment_count == 0);
+        if payment_count > 0 {
+            session.approve_payout();
+            session.wait_for_words("has been paid");
+        }
+        assert_eq!(session.finish_call(), payment_count);
+    }
+}

@@ -376,6 +376,8 @@ impl<B: Behavior> Caller<B> {
         self.expected_ending = match utterance.kind {
             TurnKind::WithdrawnApproval => ExpectedEnding::Referral,
             TurnKind::Goodbye | TurnKind::Deferral => ExpectedEnding::Farewell,
+            // She has talked over the reply, whose ending still stands.
+            _ if is_barge_in => self.expected_ending,
             kind if kind.is_free_speech() || kind == TurnKind::PhoneNumber => ExpectedEnding::None,
             _ => self.expected_ending,
         };

@@ -94,7 +94,7 @@ fn question_about_the_amount_goes_to_the_agent() {
 fn silence_gets_only_the_request_again_and_then_a_transfer() {
     let mut session = start_after_request();
     assert_eq!(session.take_turn("please confirm the amount"), REQUEST);
-    for _ in 2..kiln_consent::MAX_REQUEST_COUNT {
+    for _ in 1..kiln_consent::MAX_REQUEST_COUNT {
         assert_eq!(session.listen_to_reply(), REQUEST);
     }
     assert_contains(&session.listen_to_reply(), "transferring you");
