@@ -63,6 +63,7 @@ async fn record_inputs() -> anyhow::Result<Vec<StepInput>> {
                 && let Some(answer) = facts.answer_question(&classify_reply(reply))
             {
                 call.play_turn(&answer.to_string().parse()?).await?;
+                call.finish_held_turn().await?;
             }
             let sentence_count = rng.random_range(1..=3);
             let mut sentences =

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use kiln_archive::{CallSummary, Manifest, hash_policy};
 use kiln_consent::sequence::Obstacle;
 use kiln_log::{CallLog, LiveCall, LiveCalls};
-use kiln_protocol::CallId;
 use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::record::record::Kind;
+use kiln_protocol::{CallId, NO_OBJECTION, OBJECTION_LABEL};
 
 use crate::detail::{
     ActionDetail, ActionState, EvidenceVerdict, decode_records, format_enum_name, list_actions,
@@ -174,7 +174,7 @@ impl Admin {
         Ok(BTreeSet::from_iter(numbers).len() >= MIN_SHARED_CALLER_COUNT)
     }
 
-    /// Returns the later calls on the action's policy, except those that have a label with `excluded_key` and were not transferred.
+    /// Returns the later calls on the action's policy, except those that [`may_object`] clears by `excluded_key`.
     pub(crate) fn find_policy_calls(
         &self,
         action: &ActionDetail,
@@ -269,21 +269,20 @@ impl Admin {
         if self.index.get_generation()? != snapshot.index_generation {
             return Err(std::io::Error::other("the search index is being rebuilt; retry").into());
         }
-        let transferred = Some(format_enum_name(CloseReason::Transferred.as_str_name()));
-        let is_included = |labels: &BTreeMap<_, _>, is_transferred: bool| {
-            is_transferred || excluded_key.is_none_or(|key| !labels.contains_key(key))
+        let is_included = |labels: &BTreeMap<_, _>, close_reason: Option<&str>| {
+            excluded_key.is_none_or(|key| may_object(labels, key, close_reason))
         };
         let live_calls = snapshot.iter_live_calls(terms[0]).filter(|call| {
             let has_term = |term| list_terms(&call.summary, false).any(|other| other == term);
-            is_included(
-                &call.summary.labels,
-                call.summary.close_reason() == CloseReason::Transferred,
-            ) && terms.iter().copied().all(has_term)
+            let close_reason = (call.summary.close_reason)
+                .map(|_| format_enum_name(call.summary.close_reason().as_str_name()));
+            is_included(&call.summary.labels, close_reason.as_deref())
+                && terms.iter().copied().all(has_term)
         });
         let mut call_ids = BTreeSet::from_iter(live_calls.map(|call| call.call_id));
         for call in archived_calls {
             if call.id != action.call_id
-                && is_included(&call.labels, call.close_reason == transferred)
+                && is_included(&call.labels, call.close_reason.as_deref())
                 && self.may_have_ended_later(&call, action)?
             {
                 call_ids.insert(call.id);
@@ -494,6 +493,24 @@ impl Admin {
             }
         }
         Ok(None)
+    }
+}
+
+/// Returns whether a call on a shared policy may be about another caller's action. `subject_key` is the
+/// label that names a call's own subject, such as `claim`.
+fn may_object(
+    labels: &BTreeMap<String, String>,
+    subject_key: &str,
+    close_reason: Option<&str>,
+) -> bool {
+    let has_reason =
+        |reason: CloseReason| close_reason == Some(&format_enum_name(reason.as_str_name()));
+    let has_subject = labels.contains_key(subject_key);
+    match labels.get(OBJECTION_LABEL).map(String::as_str) {
+        // Without a subject, the agent must have received all her words.
+        Some(NO_OBJECTION) => !has_subject && !has_reason(CloseReason::CallerHungUp),
+        Some(_) => true,
+        None => !has_subject || has_reason(CloseReason::Transferred),
     }
 }
 

@@ -87,6 +87,14 @@ impl Reply {
         self.accept_last_words()
     }
 
+    /// Lets the caller add to her turn until this reply has played, which discards this step and runs it
+    /// again on all her words. If she does not, or hangs up, a step with `Trigger::ActionResult` follows,
+    /// and can act. The reply should announce that action, and must have none itself.
+    pub fn hold_turn(mut self) -> Self {
+        self.plan.is_provisional = Some(true);
+        self.request_closing_step()
+    }
+
     /// Lets the caller stay silent for `delay`, at most 10 minutes, before each prompt.
     pub fn with_reprompt_delay(mut self, delay: Duration) -> Self {
         self.plan.reprompt_delay_ms = Some(delay.as_millis().try_into().unwrap_or(u32::MAX));

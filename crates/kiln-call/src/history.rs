@@ -60,6 +60,8 @@ pub(crate) struct History {
     pub accepts_last_words: bool,
     /// That of the agent's last plan.
     pub needs_closing_step: bool,
+    /// That of the last plan. Another step follows its reply.
+    pub is_provisional: bool,
     pub reprompt_delay_ms: Option<u32>,
     /// The unfinished actions, and those with unreported results, that the caller does not wait for.
     background_ids: Vec<ActionId>,
@@ -343,6 +345,7 @@ impl History {
             self.needs_closing_step = plan.needs_closing_step();
         }
         self.accepts_last_words |= plan.accepts_last_words();
+        self.is_provisional = plan.is_provisional();
         self.reprompt_delay_ms = plan.reprompt_delay_ms;
         self.background_ids.retain(|id| {
             (commit.input.results.iter())
@@ -440,7 +443,7 @@ impl History {
         let heard_word_count = reply.count_heard_words(played);
         self.revocable_turn.as_ref().filter(|_| {
             self.lacks_plan
-                || (heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION
+                || ((heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION || self.is_provisional)
                     && heard_word_count < reply.word_count)
         })
     }

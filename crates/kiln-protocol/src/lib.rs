@@ -52,6 +52,11 @@ pub fn hash_transcript(transcript: &str) -> u32 {
 /// The name of the agent that the cluster's own binary is built with.
 pub const DEFAULT_AGENT: &str = "default";
 
+/// The label by which an agent says whether its caller may object to another call's action. It is no search key.
+pub const OBJECTION_LABEL: &str = "objection";
+/// The value of [`OBJECTION_LABEL`] that rules an objection out.
+pub const NO_OBJECTION: &str = "none";
+
 /// Removes the `+` and the separators of a number, which carriers and people write differently.
 pub fn normalize_dialled_number(number: &str) -> String {
     number.replace(['+', ' ', '-', '.', '(', ')'], "")

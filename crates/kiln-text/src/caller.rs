@@ -145,17 +145,15 @@ impl Player {
 
     pub async fn play_line(&mut self, line: &Line) -> Result<()> {
         let name = line.get_question_name();
-        self.answer_questions(
-            name,
-            matches!(
-                line,
-                Line::Turn {
-                    turn: Turn::InHold(_),
-                    ..
-                }
-            ),
-        )
-        .await?;
+        match line {
+            Line::Turn { turn, .. }
+                if name.is_none() && self.conversation.continues_held_turn(turn) => {}
+            Line::Turn {
+                turn: Turn::InHold(_),
+                ..
+            } => self.answer_questions(name, true).await?,
+            _ => self.answer_questions(name, false).await?,
+        }
         if let Some(name) = name {
             ensure!(
                 self.is_asking(name),
@@ -200,8 +198,9 @@ impl Player {
             return Ok(());
         }
         for _ in 0..MAX_ANSWER_COUNT {
-            if !stops_in_hold {
-                self.conversation.finish_hold().await?;
+            match stops_in_hold {
+                true => self.conversation.finish_held_turn().await?,
+                false => self.conversation.finish_hold().await?,
             }
             self.hear_events();
             let is_open = self.conversation.get_ending() == Ending::Continue

@@ -61,6 +61,8 @@ struct Call {
     request_count: u32,
     ending: Ending,
     closing_actions: Vec<Action>,
+    /// The input of the last step, if its plan is provisional.
+    held_input: Option<StepInput>,
 }
 
 /// A text conversation with an agent.
@@ -120,9 +122,12 @@ impl Conversation {
 
     /// Plays `turn`, and every step and tool that follows from it. A hold stays open.
     pub async fn play_turn(&mut self, mut turn: &Turn) -> Result<()> {
-        if !matches!(turn, Turn::InHold(_)) {
+        if self.continues_held_turn(turn) {
+            return self.continue_held_turn(turn).await;
+        } else if !matches!(turn, Turn::InHold(_)) {
             self.finish_hold().await?;
         }
+        self.finish_held_turn().await?;
         loop {
             let input = &mut self.call.input;
             turn = match turn {
@@ -174,8 +179,44 @@ impl Conversation {
         Ok(())
     }
 
+    /// Returns whether `turn` is speech that begins during a provisional reply.
+    pub(crate) fn continues_held_turn(&self, turn: &Turn) -> bool {
+        let reply_word_count =
+            (self.call.input.heard.last()).map_or(0, |reply| reply.heard_word_count);
+        self.call.held_input.is_some()
+            && match turn {
+                Turn::Interruption(word_count, _) if *word_count >= reply_word_count => false,
+                Turn::InHold(inner) | Turn::Interruption(_, inner) => {
+                    matches!(**inner, Turn::Speech(_))
+                }
+                _ => false,
+            }
+    }
+
+    async fn continue_held_turn(&mut self, turn: &Turn) -> Result<()> {
+        if let Turn::InHold(inner) | Turn::Interruption(_, inner) = turn
+            && let Turn::Speech(text) = &**inner
+            && let Some(input) = self.call.held_input.take()
+        {
+            let text = format!("{} {text}", input.transcript);
+            self.call.input = input;
+            self.answer_turn(Trigger::Speech, &text).await?;
+            self.call.input.has_gap = false;
+        }
+        Ok(())
+    }
+
+    /// Runs the step that follows a provisional reply, if one has just played.
+    pub async fn finish_held_turn(&mut self) -> Result<()> {
+        match self.call.held_input.take() {
+            Some(_) => self.run_steps(Trigger::ActionResult, "").await,
+            None => Ok(()),
+        }
+    }
+
     /// Ends the hold, if one is running, and runs its action.
     pub async fn finish_hold(&mut self) -> Result<()> {
+        self.finish_held_turn().await?;
         if let Some(request) = self
             .call
             .request
@@ -285,6 +326,7 @@ impl Conversation {
         let (sender, receiver) = mpsc::channel();
         let mut speech = Speech::new("", move |words| drop(sender.send(words)));
         let (last_words, plan) = self.agent.run_step(&input, &mut speech).await?;
+        self.call.held_input = plan.is_provisional().then(|| input.clone());
         let outcomes = input
             .results
             .into_iter()
@@ -320,7 +362,7 @@ impl Conversation {
             } else {
                 self.play_request(reply, request);
             }
-        } else {
+        } else if !reply.trim().is_empty() {
             self.play_text(reply, false);
         }
         for action in &plan.actions {

@@ -6,7 +6,7 @@
 use kiln_agent::spoken::find_digit_runs;
 use kiln_agent::{Action, Consent, HeardHistory, Template, Trigger};
 
-use super::state::{Confirmation, KnownClaim, Notice, Payout, Request};
+use super::state::{Confirmation, KnownClaim, Notice, Payout, Phase, Request};
 use super::{ConsentPlan, Step, build_action};
 use crate::api::{NewClaim, NoteKind, Operation};
 use crate::language::loss::quote_loss;
@@ -103,14 +103,8 @@ impl Step<'_> {
             })
     }
 
-    pub(super) fn find_answer(&self, confirmation: Confirmation, utterance: &Utterance) -> Answer {
-        let (input, is_key) = (self.input, self.input.trigger() == Trigger::Keypad);
-        let statement = self.render_statement(confirmation);
-        let is_heard = !input.has_gap
-            && statement
-                .as_ref()
-                .is_some_and(|statement| self.is_statement_heard(statement));
-        let (yes_rule, no_rule) = match confirmation {
+    fn get_answer_rules(&self, confirmation: Confirmation) -> (Rule, Rule) {
+        match confirmation {
             Confirmation::Claim if self.state.has_policy_claim() => {
                 (Rule::SeparateClaimYes, Rule::SeparateClaimNo)
             }
@@ -118,7 +112,45 @@ impl Step<'_> {
             Confirmation::Payout(_) => (Rule::PayoutYes, Rule::PlainNo),
             Confirmation::Cancellation(_) => (Rule::CancellationYes, Rule::CancellationNo),
             Confirmation::Contact => (Rule::ContactYes, Rule::PlainNo),
+        }
+    }
+
+    /// Acts on a held yes if the caller has let its announcement end, or has hung up after courtesies at most.
+    /// The platform joins any earlier words to the yes. If it could not, the question is open again.
+    pub(super) fn finish_hold(&mut self) {
+        let (Phase::Hold(confirmation), input) = (self.state.phase.clone(), self.input) else {
+            return;
         };
+        let is_final = match input.is_closing() {
+            true => {
+                let (yes_rule, _) = self.get_answer_rules(confirmation);
+                let text = format!(
+                    "{} {}",
+                    self.language.get_text(Text::YesWord),
+                    input.transcript
+                );
+                Utterance::parse(self.language, &text).matches(yes_rule)
+            }
+            false => (confirmation.get_announcement())
+                .is_some_and(|text| input.has_heard(self.language.get_text(text))),
+        };
+        if is_final && self.render_statement(confirmation).is_some() {
+            self.state.phase = Phase::Idle;
+            self.output.is_announced = input.trigger() == Trigger::ActionResult;
+            self.apply_yes(confirmation);
+        } else if input.trigger() != Trigger::ActionResult {
+            self.state.phase = Phase::Confirmation(confirmation);
+        }
+    }
+
+    pub(super) fn find_answer(&self, confirmation: Confirmation, utterance: &Utterance) -> Answer {
+        let (input, is_key) = (self.input, self.input.trigger() == Trigger::Keypad);
+        let statement = self.render_statement(confirmation);
+        let is_heard = !input.has_gap
+            && statement
+                .as_ref()
+                .is_some_and(|statement| self.is_statement_heard(statement));
+        let (yes_rule, no_rule) = self.get_answer_rules(confirmation);
         // "Yes, two eight four" repeats the digits that end the statement.
         let is_yes_with_digits = || {
             let [run] = &find_digit_runs(&utterance.words)[..] else {
@@ -270,6 +302,7 @@ impl Step<'_> {
                 Template::CancellationUnconfirmed,
                 Text::CancellationUnconfirmed,
             ),
+            (Template::Deferred, Text::OfferDeferred),
             (Template::Duplicate, Text::OfferDuplicate),
         ];
         let templates = templates.map(|(template, text)| {

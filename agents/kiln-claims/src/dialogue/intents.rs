@@ -4,27 +4,48 @@ use kiln_agent::Ending;
 
 use super::Step;
 use super::notes::append_text;
-use super::state::{Confirmation, Interruption, KnownClaim, Notice, Payout, Phase, Request};
+use super::state::{Confirmation, Interruption, KnownClaim, Notice, Payout, Phase, Request, Scope};
 use crate::api::{NoteKind, Operation};
 use crate::interpreter::{Context, Intent, Topic};
 use crate::language::{Rule, Text, Utterance};
 
+const MAX_TRANSFER_TURN_BYTES: usize = 200;
+
 impl Step<'_> {
-    pub(super) fn interpret_turn(&self, utterance: &Utterance) -> Vec<Intent> {
-        let (state, payout_tool) = (&*self.state, Operation::PayOffer.tool_name());
-        let has_payout_result = self
-            .input
-            .results
-            .iter()
-            .any(|result| result.tool == payout_tool);
-        let topic = match state.phase {
+    fn get_topic(&self) -> Topic {
+        let payout_tool = Operation::PayOffer.tool_name();
+        match self.state.phase {
             _ if self.input.pending_ending() == Ending::Transfer => Topic::Transfer,
-            _ if has_payout_result => Topic::Payout,
+            _ if (self.input.results.iter()).any(|result| result.tool == payout_tool) => {
+                Topic::Payout
+            }
             Phase::Confirmation(Confirmation::Payout(_)) => Topic::Payout,
-            Phase::Loss if state.counts.failure > 0 => Topic::LossAgain,
+            Phase::Loss if self.state.counts.failure > 0 => Topic::LossAgain,
             Phase::Loss => Topic::Loss,
             _ => Topic::Other,
-        };
+        }
+    }
+
+    pub(super) fn extend_scope(&mut self, intents: &[Intent], utterance: &Utterance) {
+        let has_objection = intents.iter().any(|intent| match intent {
+            Intent::Refusal | Intent::Objection(_) | Intent::Transfer => true,
+            Intent::Status => self.state.claims.is_empty() && self.state.phase == Phase::Loss,
+            _ => false,
+        }) || (utterance.matches(Rule::ApprovalMention)
+            && !intents.contains(&Intent::Payout));
+        let names_unknown_claim = self.state.claims.len() < 2
+            && (utterance.matches(Rule::OtherClaim) || utterance.matches(Rule::FirstClaim));
+        if names_unknown_claim || (has_objection && self.get_topic() != Topic::Payout) {
+            self.state.scope = Scope::Objection;
+        } else if self.state.scope == Scope::Numbers
+            && (self.input.has_gap || utterance.count_unmatched_words(&[Rule::DictationWord]) > 0)
+        {
+            self.state.scope = Scope::FreeSpeech;
+        }
+    }
+
+    pub(super) fn interpret_turn(&self, utterance: &Utterance) -> Vec<Intent> {
+        let (state, topic) = (&*self.state, self.get_topic());
         let submitted = Some(&*state.submitted_description).filter(|text| !text.is_empty());
         let context = Context {
             topic,
@@ -76,6 +97,8 @@ impl Step<'_> {
         if intents.contains(&Intent::Transfer) && !intents.contains(&Intent::TransferRefusal) {
             self.drop_requests();
             self.state.add_request(Request::Transfer);
+            self.state.transfer_turn =
+                text[..text.floor_char_boundary(MAX_TRANSFER_TURN_BYTES)].into();
         }
     }
 

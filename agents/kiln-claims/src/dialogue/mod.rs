@@ -67,6 +67,7 @@ impl<I: Interpreter> Agent for ClaimsAgent<I> {
         for result in &input.results {
             step.apply_result(result);
         }
+        step.finish_hold();
         step.apply_words();
         step.compose_reply()
     }
@@ -134,6 +135,8 @@ struct Output {
     /// The index of the claim that operators and the executor may take this call to be about.
     label_claim_index: Option<usize>,
     has_started_action: bool,
+    /// The caller has just heard that this step's action is starting.
+    is_announced: bool,
     is_note_requested: bool,
     /// The turn extended an incomplete number, so the next question counts toward no limit.
     has_new_digits: bool,

@@ -112,7 +112,10 @@ impl Step<'_> {
         } else {
             2 * MAX_TEXT_CHARACTERS
         };
-        if state.transcript.len() >= max_length || (is_settled && self.output.is_note_requested) {
+        let is_due =
+            state.transcript.len() >= max_length || (is_settled && self.output.is_note_requested);
+        // A step with an action cannot hold its turn.
+        if is_due && !matches!(state.phase, Phase::Hold(_)) {
             self.send_transcript();
         }
     }

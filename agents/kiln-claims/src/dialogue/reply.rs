@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kiln_agent::{AnswerKind, Ending, HeardHistory, Reply};
+use kiln_protocol::{NO_OBJECTION, OBJECTION_LABEL};
 
 use super::numbers::CODE_DIGITS;
 use super::state::{Interruption, KnownClaim, Notice, NumberKind, Payout, Phase, Request};
@@ -140,7 +141,7 @@ impl Step<'_> {
 
     fn compose_sentences(&mut self) -> Reply {
         let mut ending = self.serve_requests();
-        let is_waiting = matches!(self.state.phase, Phase::Result(_));
+        let is_waiting = matches!(self.state.phase, Phase::Hold(_) | Phase::Result(_));
         let is_paused = self.state.interruption == Some(Interruption::Pause);
         if ending == Ending::Continue && !is_waiting {
             let is_idle = self.state.phase == Phase::Idle && self.state.requests.is_empty();
@@ -213,6 +214,13 @@ impl Step<'_> {
     fn render_question(&self) -> (String, AnswerKind) {
         let (state, language) = (&*self.state, self.language);
         let (text, answer_kind) = match (&state.phase, &state.partial_number) {
+            (Phase::Result(_), _) if self.output.is_announced => return Default::default(),
+            (Phase::Hold(confirmation), _) => (
+                confirmation
+                    .get_announcement()
+                    .unwrap_or(Text::Acknowledgement),
+                AnswerKind::Open,
+            ),
             (Phase::Result(_), _) => (Text::Acknowledgement, AnswerKind::Open),
             _ if state.interruption == Some(Interruption::Pause) => (Text::Pause, AnswerKind::Open),
             (_, Some((NumberKind::Policy, digits))) => {
@@ -244,6 +252,15 @@ impl Step<'_> {
             .fold(reply.accept_last_words(), Reply::with_closing_action);
         reply = output.actions.into_iter().fold(reply, Reply::with_action);
         reply = (output.declined_claim_id.into_iter()).fold(reply, Reply::with_withdrawal);
+        if matches!(state.phase, Phase::Hold(_)) && !self.input.is_closing() {
+            reply = reply.hold_turn();
+        }
+        let objection = if state.may_object() {
+            "possible"
+        } else {
+            NO_OBJECTION
+        };
+        reply = reply.with_label(OBJECTION_LABEL, objection);
         if state.has_policy() {
             reply = reply.with_label("policy", &state.policy_number);
         }

@@ -13,6 +13,9 @@ impl Step<'_> {
     /// Enters the phase that the first open request needs, and returns how the reply ends the call.
     pub(super) fn serve_requests(&mut self) -> Ending {
         let previous_phase = self.state.phase.clone();
+        if matches!(previous_phase, Phase::Hold(_)) {
+            return Ending::Continue;
+        }
         loop {
             let state = &mut *self.state;
             let request = state.requests.first().cloned();
@@ -163,6 +166,9 @@ impl Step<'_> {
             return None;
         }
         let phase = Phase::Confirmation(Confirmation::Payout(index));
+        // She talked over this in the previous reply, and the question implies it.
+        (self.output.notices)
+            .retain(|notice| is_fresh || *notice != Notice::Text(Text::ClaimOpened));
         // The current offer arrives while the caller hears the question.
         if !is_fresh && phase != *previous_phase && self.output.withdrawn_claim_index.is_none() {
             let lookup = build_action(Operation::LookUpClaim, &self.build_claim_query(index));

@@ -59,6 +59,24 @@ pub struct State {
     pub(super) is_payout_blocked: bool,
     #[serde(skip_serializing_if = "is_default")]
     pub(super) counts: Counts,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) scope: Scope,
+    /// The turn that asked for the transfer that the last reply announces.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) transfer_turn: String,
+}
+
+/// How far the caller's turns may concern a payout that another phone approved on her policy.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Scope {
+    /// She has said only numbers and courtesies.
+    #[default]
+    Numbers,
+    /// Her words count as an objection unless she has a claim of her own.
+    FreeSpeech,
+    /// Outside an offer of her own, she has objected, asked for a person, or spoken of an approval.
+    Objection,
 }
 
 /// What the dialogue waits for.
@@ -73,6 +91,8 @@ pub(super) enum Phase {
     Idle,
     /// A yes or a no.
     Confirmation(Confirmation),
+    /// The end of the announcement that follows a yes. Until then the caller can qualify it.
+    Hold(Confirmation),
     /// The result of an action. For [`Operation::PayOffer`], the platform holds the conversation.
     Result(Operation),
 }
@@ -85,6 +105,18 @@ pub(super) enum Confirmation {
     Payout(usize),
     Cancellation(usize),
     Contact,
+}
+
+impl Confirmation {
+    /// Returns `None` for a payout, which the platform announces and holds after its offer.
+    pub fn get_announcement(self) -> Option<Text> {
+        match self {
+            Self::Claim => Some(Text::ClaimAnnouncement),
+            Self::Payout(_) => None,
+            Self::Cancellation(_) => Some(Text::CancellationAnnouncement),
+            Self::Contact => Some(Text::ContactAnnouncement),
+        }
+    }
 }
 
 /// Something to do for the caller.
@@ -296,6 +328,11 @@ pub(super) struct Counts {
 impl State {
     pub(super) fn has_policy(&self) -> bool {
         self.cover.is_some() || self.is_policy_unchecked
+    }
+
+    pub(super) fn may_object(&self) -> bool {
+        self.scope == Scope::Objection
+            || (self.scope == Scope::FreeSpeech && !self.has_policy_claim())
     }
 
     pub(super) fn forget_policy(&mut self) {

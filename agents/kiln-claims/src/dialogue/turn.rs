@@ -10,6 +10,8 @@ use super::state::{Confirmation, Interruption, KnownClaim, Notice, Payout, Phase
 use crate::interpreter::Intent;
 use crate::language::{Rule, Text, Utterance};
 
+/// A turn that begins after at most this many words of a reply continues the previous turn.
+const MAX_WORDS_BEFORE_CONTINUATION: u32 = 2;
 const MAX_TRANSFER_KEY_COUNT: usize = 5;
 /// In a shorter turn, any missing word is likely to change the meaning.
 const MIN_FRAGMENT_WORD_COUNT: usize = 4;
@@ -51,6 +53,7 @@ impl Step<'_> {
         }
         let utterance = Utterance::parse(self.language, text);
         let mut intents = self.interpret_turn(&utterance);
+        self.extend_scope(&intents, &utterance);
         let is_stored = self
             .state
             .get_claim()
@@ -126,6 +129,9 @@ impl Step<'_> {
         self.state.counts.unclear_answer = 0;
         self.state.phase = Phase::Idle;
         match answer {
+            Answer::Yes if confirmation.get_announcement().is_some() => {
+                self.state.phase = Phase::Hold(confirmation)
+            }
             Answer::Yes => self.apply_yes(confirmation),
             _ => self.apply_no(confirmation),
         }
@@ -177,10 +183,13 @@ impl Step<'_> {
             true => vec![Intent::Transfer],
             false => self.interpret_turn(utterance),
         };
+        self.extend_scope(&intents, utterance);
+        let is_transfer_due =
+            input.pending_ending() == Ending::Transfer && !self.is_transfer_retracted(text);
         if input.has_gap {
             return self.apply_fragment(intents, utterance, text);
         }
-        if input.pending_ending() == Ending::Transfer && intents.is_empty() {
+        if is_transfer_due && intents.is_empty() {
             intents.push(Intent::Transfer);
         }
         self.state
@@ -210,6 +219,19 @@ impl Step<'_> {
             && (intents.is_empty()
                 || utterance.matches(Rule::LeadingYes)
                 || utterance.matches(Rule::LeadingNo))
+    }
+
+    /// Returns whether `text` continues a turn that asked for a person only because it was cut off.
+    fn is_transfer_retracted(&mut self, text: &str) -> bool {
+        let start = std::mem::take(&mut self.state.transfer_turn);
+        let asks_for_person = |text: &str| {
+            let utterance = Utterance::parse(self.language, text);
+            self.interpret_turn(&utterance).contains(&Intent::Transfer)
+        };
+        (self.input.heard.iter())
+            .all(|reply| reply.heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION)
+            && asks_for_person(&start)
+            && !asks_for_person(&format!("{start} {text}"))
     }
 
     /// Returns whether the turn is key 0, pressed up to [`MAX_TRANSFER_KEY_COUNT`] times, and no part of a number.
@@ -289,7 +311,7 @@ impl Step<'_> {
         let is_no = is_small_talk && utterance.matches(Rule::LeadingNo);
         let idle_question = self.language.get_text(Text::IdleQuestion);
         match state.phase {
-            Phase::Result(_) => {}
+            Phase::Hold(_) | Phase::Result(_) => {}
             Phase::Confirmation(confirmation) => {
                 if let (Confirmation::Claim, Some(Request::Claim(description)), false) =
                     (confirmation, state.requests.first_mut(), is_small_talk)

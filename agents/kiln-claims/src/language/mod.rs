@@ -48,12 +48,13 @@ define_keys! {
 define_keys! {
     /// A template.
     Text:
-    DigitNames ListSeparator UnknownWord Introduction EmergencyNumber SafetyAdvice Referral ReferralPause Acknowledgement Pause
+    DigitNames ListSeparator YesWord UnknownWord Introduction EmergencyNumber SafetyAdvice Referral ReferralPause Acknowledgement Pause
     Transfer Goodbye
     PolicyQuestion PartialPolicyQuestion PartialNumberQuestion CodeQuestion LossQuestion
     RepeatQuestion IdleQuestion
     ClaimStatement SeparateClaimStatement PayoutStatement CancellationStatement ContactStatement
-    ConfirmationQuestion PolicyEnding AccountEnding UnknownAccount UnknownLoss
+    ConfirmationQuestion ClaimAnnouncement CancellationAnnouncement ContactAnnouncement
+    PolicyEnding AccountEnding UnknownAccount UnknownLoss
     PolicyUnknown PolicyNotHeld ClaimOpened ExistingClaim ClaimName OutcomeClaimName StatusOffered StatusAccepted
     StatusUnderReview StatusDeclined Cover Paid NotPaid PaymentPending PaymentUnconfirmed
     AlreadyRequested ClaimNotOpened ContactChanged ContactUnchanged PayoutNotCancelled
@@ -62,7 +63,7 @@ define_keys! {
     PolicyHint Listening Unintelligible InvalidPolicyNumber InvalidContactNumber CodeRejected
     Identity OtherService NeedsPerson Stalled
     OfferInstruction OfferTerms OfferAnnouncement OfferCancelled EarlierOfferCancelled
-    CancellationUnconfirmed OfferDuplicate
+    CancellationUnconfirmed OfferDeferred OfferDuplicate
 }
 
 /// The templates or the grammar are invalid.

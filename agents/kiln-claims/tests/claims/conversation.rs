@@ -211,7 +211,16 @@ impl Conversation {
         self.replies.last().unwrap()
     }
 
+    /// Runs a step, and the one that follows a provisional reply.
     pub fn run_step(&mut self, trigger: Trigger, transcript: &str) -> HeardReply {
+        let heard = self.run_single_step(trigger, transcript);
+        match self.plan.is_provisional() {
+            true => self.run_single_step(Trigger::ActionResult, ""),
+            false => heard,
+        }
+    }
+
+    pub fn run_single_step(&mut self, trigger: Trigger, transcript: &str) -> HeardReply {
         (self.input.pending_ending).get_or_insert(self.plan.ending);
         let input = StepInput {
             caller_number: self.caller_number.into(),
@@ -259,11 +268,15 @@ impl Conversation {
         }
         self.input.state_version = output.plan.agent_version.or(input.state_version);
         self.plan = output.plan;
+        if output.reply.is_empty() && !input.is_closing() {
+            output.reply = self.replies.pop().unwrap();
+        }
         let heard = classify_reply(&output.reply);
         assert!(
             input.is_closing()
                 || heard.question.is_some()
                 || heard.is_call_ending
+                || self.plan.is_provisional()
                 || self.plan.reprompt_delay_ms.is_some()
                 || (heard.is_awaiting_result && !self.pending_actions.is_empty()),
             "the reply leaves the caller without a question or a pending result: {}",

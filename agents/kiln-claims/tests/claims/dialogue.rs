@@ -338,3 +338,22 @@ fn language_files_with_a_missing_or_unknown_entry_are_refused() {
     let error = get_error(&format!("{templates}\ngreting = 'Hi'"), grammar);
     assert_eq!(error.to_string(), "unknown template `greting`");
 }
+
+#[test]
+fn transfer_for_a_cut_off_turn_goes_on_only_if_the_whole_turn_asks_for_it() {
+    for (start, rest, expected) in [
+        ("somebody", "came round to look at it", Ending::Continue),
+        (
+            "can i speak to a person",
+            "about the carpet",
+            Ending::Transfer,
+        ),
+    ] {
+        let mut call = Conversation::new().open_claim();
+        call.say_turn(start);
+        assert_eq!(call.plan.ending(), Ending::Transfer);
+        call.interrupt_reply(1);
+        call.say_turn(rest);
+        assert_eq!(call.plan.ending(), expected);
+    }
+}

@@ -235,3 +235,51 @@ fn random_dialogues_never_misstate_a_payment_or_open_a_claim_twice() {
         }
     }
 }
+
+#[test]
+fn objection_label_is_cleared_only_if_the_call_cannot_concern_another_phones_payout() {
+    let claim = [POLICY_WORDS, "my bike was stolen", "yes"];
+    for (turns, expected) in [
+        (claim[..1].to_vec(), "none"),
+        (claim[..2].to_vec(), "possible"),
+        (claim.to_vec(), "none"),
+        (
+            [
+                &claim[..],
+                &[
+                    "it was locked",
+                    "i would like the payout",
+                    "no my account is closed",
+                ],
+            ]
+            .concat(),
+            "none",
+        ),
+        (
+            [
+                &claim[..],
+                &["i would like the payout", "no and stop the other one"],
+            ]
+            .concat(),
+            "possible",
+        ),
+        ([&claim[..], &["cancel the payout"]].concat(), "possible"),
+        (
+            [&claim[..], &["better sit on what i agreed yesterday"]].concat(),
+            "possible",
+        ),
+        (
+            [
+                &["stop the payment"],
+                &claim[..1],
+                &["i do not have it"],
+                &claim[1..],
+            ]
+            .concat(),
+            "possible",
+        ),
+    ] {
+        let call = Conversation::new().play_turns(&turns);
+        assert_eq!(call.plan.labels["objection"], expected, "{turns:?}");
+    }
+}

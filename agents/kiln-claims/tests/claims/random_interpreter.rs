@@ -149,6 +149,7 @@ async fn run_conversation(seed: u64) -> [usize; 5] {
     for text in [POLICY_NUMBER, OTHER_LOSS, "yes"] {
         other.play_turn(&text.parse().unwrap()).await.unwrap();
     }
+    other.finish_call().await.unwrap();
     let facts = draw_facts(&mut rng);
     let interpreter = RandomInterpreter {
         rng: SmallRng::from_rng(&mut rng).into(),
@@ -162,6 +163,7 @@ async fn run_conversation(seed: u64) -> [usize; 5] {
     for _ in 0..16 {
         let turn = draw_turn(&mut rng, &facts, &conversation);
         conversation.play_turn(&turn).await.unwrap();
+        conversation.finish_held_turn().await.unwrap();
     }
     conversation.finish_call().await.unwrap();
 

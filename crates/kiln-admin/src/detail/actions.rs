@@ -126,6 +126,7 @@ pub(crate) fn list_actions(call_id: CallId, records: &[Record]) -> Vec<ActionDet
             Some(Kind::CallOpened(opened)) => caller = &opened.caller_number,
             Some(Kind::StepCommitted(step)) => {
                 labels.extend(step.plan.labels.clone());
+                labels.remove(kiln_protocol::OBJECTION_LABEL);
                 // Erasure leaves an empty action where it removes one, to preserve the indexes.
                 for (id, action) in step
                     .iter_actions()

@@ -152,6 +152,7 @@ pub(crate) fn list_terms(summary: &CallSummary, is_erased: bool) -> impl Iterato
         NationalNumber::parse(&summary.caller_number).map(|number| Term::National(number.value));
     let replaced = (summary.replaced_labels.iter()).map(|label| (&label.key, &label.value));
     let labels = (summary.labels.iter().chain(replaced))
+        .filter(|(key, _)| *key != kiln_protocol::OBJECTION_LABEL)
         .map(|(key, value)| Term::Label(key, LabelValue(value)));
     (recorded.into_iter().chain(parked).flatten())
         .chain(national)

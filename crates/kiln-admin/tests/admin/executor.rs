@@ -152,13 +152,20 @@ fn only_a_later_call_that_may_concern_the_action_stops_it() {
 }
 
 #[test]
-fn on_a_shared_policy_a_call_with_another_claim_counts_only_if_it_was_transferred() {
+fn on_a_shared_policy_a_call_counts_unless_its_labels_rule_out_an_objection() {
     let own_claim = [("policy", POLICY), ("claim", "claim-2")];
+    let cleared = [("objection", "none"), own_claim[0], own_claim[1]];
+    let objecting = [("objection", "possible"), own_claim[0], own_claim[1]];
     for (other_count, labels, close_reason, is_paid) in [
         (4, &own_claim[..], CloseReason::CallerHungUp, true),
         (3, &own_claim, CloseReason::CallerHungUp, false),
         (4, &own_claim, CloseReason::Transferred, false),
         (4, &own_claim[..1], CloseReason::CallerHungUp, false),
+        (4, &objecting, CloseReason::CallerHungUp, false),
+        (4, &cleared, CloseReason::Transferred, true),
+        (3, &cleared, CloseReason::CallerHungUp, false),
+        (4, &cleared[..2], CloseReason::CallerHungUp, true),
+        (4, &cleared[..2], CloseReason::Lost, false),
     ] {
         let (fixture, admin) = create_admin(&[]);
         let id = defer_action(&fixture, 1);

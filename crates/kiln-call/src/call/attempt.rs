@@ -198,7 +198,10 @@ impl Call {
         }
         match self.attempt.is_some() {
             false if self.is_consent_pending() => self.advance_silent_hold(context),
-            false if self.history.has_awaited_results() => {
+            false
+                if self.history.has_awaited_results()
+                    || (self.history.is_provisional && !self.has_unfinished_speech()) =>
+            {
                 let id = StepId {
                     turn: last_step.turn,
                     step: last_step.step + 1,

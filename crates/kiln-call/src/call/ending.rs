@@ -330,6 +330,7 @@ impl Call {
     pub(super) fn is_result_awaited(&self) -> bool {
         (self.actions.is_result_expected()
             || self.consents.is_result_expected()
+            || self.history.is_provisional
             || self.history.has_awaited_results())
             && !self.consents.is_ending_call()
     }

@@ -243,7 +243,11 @@ impl Session {
     #[track_caller]
     pub fn take_confirmed_turn(&mut self, text: &str) -> String {
         self.say_confirmed_turn(text);
-        self.listen_to_reply()
+        let reply = self.listen_to_reply();
+        match reply.ends_with("one moment.") {
+            true => format!("{reply} {}", self.listen_to_reply()),
+            false => reply,
+        }
     }
 
     /// Sends silence until `condition` holds, and returns the milliseconds that it took.

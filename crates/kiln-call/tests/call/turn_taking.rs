@@ -230,19 +230,52 @@ fn known_issue_pause_after_a_complete_clause_is_not_interrupted() {
     );
 }
 
-/// Likewise. Only a payout has a hold, in which later words can undo a "yes".
 #[test]
-#[should_panic(expected = "a qualified answer opened a claim")]
-fn known_issue_yes_that_is_qualified_after_a_pause_opens_no_claim() {
-    let mut session = Session::start_after_greeting();
-    session.take_turn(crate::session::POLICY_NUMBER);
-    session.say_confirmed_turn("my kitchen flooded");
-    session.send_silence(1_200);
-    let reply = session.take_turn("at my mother's house");
-    assert!(
-        !reply.contains("claim is open"),
-        "a qualified answer opened a claim"
-    );
+fn yes_that_is_qualified_after_a_pause_has_no_consequence() {
+    let requests = [
+        (
+            Session::start_after_greeting as fn() -> Session,
+            "my kitchen flooded",
+            "open_claim",
+        ),
+        (
+            Session::start_with_open_claim,
+            "my mobile is zero seven seven zero zero nine zero zero one two three",
+            "contact_number",
+        ),
+    ];
+    for (start_session, request, marker) in requests {
+        for pause_ms in (400..=2_000).step_by(200) {
+            for (words, expected) in [
+                ("at my mother's house", false),
+                ("thank you", true),
+                ("", true),
+            ] {
+                let mut session = start_session();
+                if marker == "open_claim" {
+                    session.take_turn(crate::session::POLICY_NUMBER);
+                }
+                session.say_confirmed_turn(request);
+                session.send_silence(pause_ms);
+                if !words.is_empty() {
+                    session.say_sentence(words);
+                }
+                // She hangs up at once, or after the reply.
+                if pause_ms % 400 == 0 {
+                    session.wait_for_words(if expected { "else?" } else { "right?" });
+                }
+                session.finish_call();
+                let has_request = session.host.stages.ledger.iter().any(|entry| {
+                    entry.request.operation.tool_name() == marker
+                        || entry.request.body.contains(marker)
+                });
+                assert_eq!(
+                    has_request, expected,
+                    "{marker}: {words:?} after {pause_ms} ms"
+                );
+            }
+        }
+    }
 }
 
 /// A lost "the" and lost silence are the same frames.

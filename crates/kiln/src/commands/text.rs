@@ -110,6 +110,9 @@ pub(crate) fn run_chat(arguments: ChatArguments, application: Application) -> Re
             Err(error) if is_interactive => eprintln!("error: {error:#}"),
             result => result?,
         }
+        if is_interactive {
+            runtime.block_on(conversation.finish_held_turn())?;
+        }
     }
     runtime.block_on(conversation.finish_call())?;
     print_events(&mut conversation);
