@@ -159,3 +159,8 @@ does a controller cost, which packets remain, and what causes the stutter that i
 
 **Answer.** The mesh costs a controller about 11% of a core and its tunnel 70% more. The rest of the difference is the hosts, which steal more
 from a larger cluster. A packet costs the tunnel about twice what it costs Kiln, so a gateway's host is three times as busy as the gateway.
+
+## With few links and steady budgets, at `df66a7bb`
+
+**Question.** Gateways now use a few controllers, calls move only once, and pauses do not move the budgets. Does the cluster admit 40,000 calls,
+and what limits the silent loss of its busiest zone now?
