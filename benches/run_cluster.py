@@ -14,8 +14,8 @@ its faults and measures itself. It leaves at most 250 kB in OUTPUT. The options 
     run_cluster.py stop           # on every host: kills its processes and deletes its data
     run_cluster.py merge FILES    # FILES holds every host's OUTPUT, each in a subdirectory
 
-A host's zone is its index in a list, modulo 3. A host may have several roles. The first store also
-runs the stand-in claims system, which behaves as in `peak`.
+A host's zone is its index in a list, modulo 3. A host may have several roles. The stand-in claims
+system behaves as in `peak`, and runs on `--claims-host` or else on the first store.
 """
 
 import argparse
@@ -76,7 +76,8 @@ def plan_hosts(options: argparse.Namespace) -> dict[str, dict[str, Any]]:
                 for stage, count in WORKER_COUNTS.items():
                     share = count * options.calls / 40_000 / len(options.workers)
                     host[f"workers.{stage}"] = math.ceil(share)
-    hosts[options.stores[0]]["claims_server"] = True
+    name = options.claims_host or options.stores[0]
+    hosts.setdefault(name, {"name": name, "address": name, "zone": 1})["claims_server"] = True
     return hosts
 
 
@@ -118,7 +119,8 @@ def start_kiln(
 
 
 def list_hosts(options: argparse.Namespace) -> list[str]:
-    return list(dict.fromkeys(name for role in ROLES for name in getattr(options, role)))
+    names = [name for role in ROLES for name in getattr(options, role)]
+    return list(dict.fromkeys([*names, options.claims_host or options.stores[0]]))
 
 
 def format_store_url(name: str) -> str:
@@ -305,6 +307,7 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--gateways-per-zone", type=int, nargs=3, help="divides --gateways in order, not in turn"
     )
+    run.add_argument("--claims-host", metavar="HOST")
     run.add_argument("--gateways-per-host", type=int, default=1)
     run.add_argument("--controllers-per-host", type=int, default=1)
     run.add_argument("--set", action="append", default=[], help="a line of the cluster file")

@@ -164,3 +164,30 @@ from a larger cluster. A packet costs the tunnel about twice what it costs Kiln,
 
 **Question.** Gateways now use a few controllers, calls move only once, and pauses do not move the budgets. Does the cluster admit 40,000 calls,
 and what limits the silent loss of its busiest zone now?
+
+`silent-zone-loss` on 243 machines: the layout above, with 30 controllers of 4 cores. The 80 generators are the quietest of 88, by their stolen time in a test of 4 s.
+Hosts stole 4-5% at the median and 13-16% at the 90th percentile. **The run is valid**, with 7 invalid generators.
+
+| | Goal | Measured | Baseline |
+|---|---|---|---|
+| Dropped calls | 0 | **38** of 40,588 | 3,282 |
+| A new leg: p50, p90, p99 in s | p99 1 | 0.9, 1.6, **25** | 0.9, 9.4, last 33 |
+| Dead air after the fault: p50, p99 in s | 1, 3 | **1.6, 4.4** | 2.0, 9.1 |
+| p90 in the fault; outside it, in ms | 1,000; 660 | **2,086; 808** | 3,416 |
+| The fullest surviving gateway, over the mean | 1.3 | **1.44** | |
+| Stutter outside the fault; its floor | 5% | **15.7%**; 3.5% | 19.8% |
+| `frames_lost`, `stale_audio`, `talk_overs` | 0 | **1, 6, 84** | 14, 604, 176 |
+| Approvals paid during the run | 98% | **79%**; the rest were parked | 99.4% |
+| Takeovers | About 13,000 | 14,076 | 67,637 |
+| Half, 90% and all survivors have their calls, in s | 0.75 | 2, 2, 2 | 2, 13, 14 |
+
+**Answer.** The cluster admitted 39,850 calls, refused one before the fault, and moved each call once. A controller's loop was 51% busy before the fault and 73% in it.
+What remains is mostly the log:
+
+| Finding | Evidence |
+|---|---|
+| Slow acknowledgements expire the gateways' leases, which mutes durable audio | The fence held audio 400 times a second before the fault, and 15,000 times in it and for 40 s after. With two replicas, the slower one sets the pace |
+| A slow archive keeps a returned replica out | One stand-in for S3 shared its machine with the claims system. The two groups that used it never freed their journals (6 GB), their returned replicas rejected 3.3 million runs each, and one group had 36 of the 43 drops on all generators |
+| `tts` needs 115% of the surviving slots | 85,000 deferrals in 20 s |
+| The zone's return moves calls again | 713 changes of gateway, and 31,000 failed takeovers |
+| Each worker recomputes its controllers when a zone falls silent | Workers waited 3.6 cores for a core |
