@@ -40,6 +40,9 @@ pub enum ProtocolError {
     /// A reply does not follow the preceding request or status, so a message was lost.
     #[error("log reply out of order")]
     OutOfOrder,
+    /// The sender has the address of a replica that has retired.
+    #[error("log message for group {0}, which this replica is not in")]
+    WrongGroup(u32),
     /// The connection leads to a replica other than the one that was dialled.
     #[error("expected log replica {expected}, but reached group {group} slot {slot}")]
     WrongReplica {

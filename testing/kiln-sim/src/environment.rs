@@ -1,7 +1,7 @@
 //! The state outside the processes: time, randomness, faults, storage and the recorded history.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::carrier::network::CarrierNetwork;
 use crate::fault::ActiveFaults;
+use crate::log_pool::PoolState;
 use crate::network::EndpointId;
 use crate::{NodeKind, Outcome, Scenario, TraceEntry, TraceEvent, Trigger};
 
@@ -28,8 +29,23 @@ pub(crate) enum Event {
     Wake(NodeKind),
     /// The oldest segment that this endpoint sent may be due.
     Deliver(EndpointId),
+    /// The node's host has started or stopped it.
+    Reassign(NodeKind),
     StartFault(usize),
     EndFault(usize),
+}
+
+/// Names the directory of one replica. A declared one has its zone as the host, and group 0.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct DiskKey {
+    pub(crate) host: u32,
+    pub(crate) group: u16,
+}
+
+impl DiskKey {
+    pub(crate) fn get_zone(self) -> u32 {
+        self.host % ZONE_COUNT
+    }
 }
 
 pub(crate) struct Disk {
@@ -38,6 +54,19 @@ pub(crate) struct Disk {
     pub(crate) snapshots: VecDeque<DiskSnapshot>,
     /// Synced data was destroyed, and the replica has not recovered yet.
     pub(crate) is_damaged: bool,
+    /// A process of a pool's replica has claimed its slot with this disk.
+    pub(crate) has_claim: bool,
+}
+
+impl Default for Disk {
+    fn default() -> Self {
+        Self {
+            device: MemoryDisk::new(SEGMENT_BYTES, DISK_QUOTA_BYTES),
+            snapshots: VecDeque::new(),
+            is_damaged: false,
+            has_claim: false,
+        }
+    }
 }
 
 pub(crate) struct Environment<'a> {
@@ -45,8 +74,8 @@ pub(crate) struct Environment<'a> {
     pub(crate) true_time: Timestamp,
     pub(crate) rng: SimulationRng,
     pub(crate) faults: ActiveFaults,
-    /// By zone.
-    pub(crate) disks: [Disk; ZONE_COUNT as usize],
+    pub(crate) disks: BTreeMap<DiskKey, Disk>,
+    pub(crate) pool: PoolState,
     pub(crate) archive: Archive,
     pub(crate) ledger: Vec<LedgerEntry>,
     pub(crate) finished_calls: Vec<FinishedCall>,
@@ -61,11 +90,6 @@ pub(crate) struct Environment<'a> {
 
 impl<'a> Environment<'a> {
     pub(crate) fn new(scenario: &'a Scenario) -> Self {
-        let create_disk = |_| Disk {
-            device: MemoryDisk::new(SEGMENT_BYTES, DISK_QUOTA_BYTES),
-            snapshots: VecDeque::new(),
-            is_damaged: false,
-        };
         let mut gateway_deaths = kiln_check::FaultHistory::default();
         gateway_deaths.has_carrier_network = scenario.workload.carrier_network.is_some();
         Self {
@@ -73,7 +97,8 @@ impl<'a> Environment<'a> {
             true_time: Timestamp::ZERO,
             rng: SimulationRng::seed_from_u64(scenario.seed),
             faults: ActiveFaults::default(),
-            disks: std::array::from_fn(create_disk),
+            disks: BTreeMap::new(),
+            pool: PoolState::default(),
             archive: Archive::in_memory(),
             ledger: Vec::new(),
             finished_calls: Vec::new(),
@@ -112,6 +137,25 @@ impl<'a> Environment<'a> {
                 )
             })
             .is_some()
+    }
+
+    /// Returns the disk of the replica that `node` must run.
+    pub(crate) fn find_disk_key(&self, node: NodeKind) -> Option<DiskKey> {
+        match node {
+            NodeKind::Log(zone) => Some(DiskKey {
+                host: zone,
+                group: 0,
+            }),
+            NodeKind::PoolReplica(host, _) => {
+                (self.pool.assignments.get(&node)).map(|&group| DiskKey { host, group })
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether `node` has nothing to run.
+    pub(crate) fn is_unassigned(&self, node: NodeKind) -> bool {
+        matches!(node, NodeKind::PoolReplica(..)) && self.find_disk_key(node).is_none()
     }
 
     pub(crate) fn draw_delay(&mut self, range_us: Range<u64>) -> Duration {

@@ -1,12 +1,13 @@
 //! The effects of a fault's start and end. Lasting effects are read from the active faults.
 
+use kiln_archive::{Slot, SlotState};
 use kiln_protocol::{Timestamp, ZONE_COUNT};
 use kiln_store::DiskSnapshot;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::clock::Clock;
-use crate::environment::Event;
+use crate::environment::{Disk, DiskKey, Environment, Event};
 use crate::world::World;
 use crate::{Action, Fault, NodeKind, Protocol, Target, TraceEvent};
 
@@ -21,6 +22,7 @@ impl World<'_> {
         } = scenario.faults[index];
         let fault_end = Timestamp::ZERO + scenario.fault_period;
         let targets = self.resolve_target(target);
+        let targets = self.environment.add_pool_targets(action, targets);
         if now >= fault_end || (action.damages_disk() && self.has_damaged_disk_outside(&targets)) {
             return;
         }
@@ -80,17 +82,24 @@ impl World<'_> {
 
     /// The log assumes at most one bad disk in a group at a time.
     fn has_damaged_disk_outside(&self, targets: &[NodeKind]) -> bool {
-        (0..ZONE_COUNT).any(|zone| {
-            self.environment.disks[zone as usize].is_damaged
-                && !targets.contains(&NodeKind::Log(zone))
-        })
+        let Environment { disks, pool, .. } = &self.environment;
+        let is_outside = |zone| !targets.contains(&NodeKind::Log(zone));
+        let is_damaged = |(key, disk): (&DiskKey, &Disk)| {
+            disk.is_damaged && is_outside(key.get_zone()) && pool.has_slot(*key)
+        };
+        // A handover counts as the loss of a disk.
+        let is_changing = |(slot, zone): (&Slot, u32)| {
+            (slot.successor_id != 0 || slot.state() == SlotState::Recovering) && is_outside(zone)
+        };
+        disks.iter().any(is_damaged)
+            || (pool.table.groups.iter()).any(|group| group.slots.iter().zip(0..).any(is_changing))
     }
 
     fn apply_action(&mut self, action: Action, kind: NodeKind) {
         if action.ends_process() {
             self.stop_process(kind);
-            if let NodeKind::Log(zone) = kind {
-                self.crash_disk(action, zone);
+            if let Some(key) = self.environment.find_disk_key(kind) {
+                self.crash_disk(action, key);
             }
         }
         let node = &mut self.nodes[kind.index()];
@@ -106,9 +115,9 @@ impl World<'_> {
         }
     }
 
-    fn crash_disk(&mut self, action: Action, zone: u32) {
+    fn crash_disk(&mut self, action: Action, key: DiskKey) {
         let (disk, rng) = (
-            &mut self.environment.disks[zone as usize],
+            self.environment.disks.entry(key).or_default(),
             &mut self.environment.rng,
         );
         self.environment.outcome.coverage.add_count(
@@ -116,6 +125,7 @@ impl World<'_> {
             disk.device.has_pending_write().into(),
         );
         disk.device.crash(rng.random());
+        disk.has_claim &= action != Action::WipeDisk;
         disk.is_damaged |= action.damages_disk();
         match action {
             Action::WipeDisk => disk.device.restore(&DiskSnapshot::default()),

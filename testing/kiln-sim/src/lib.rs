@@ -12,6 +12,7 @@ mod fault;
 mod fault_schedule;
 mod injection;
 mod log_invariant;
+mod log_pool;
 mod network;
 mod outcome;
 mod process;
@@ -25,6 +26,7 @@ use std::sync::{Mutex, mpsc};
 use std::thread;
 
 pub use fault::{Action, Fault, Target, Trigger};
+pub use log_pool::{HostPlan, LogPool};
 pub use outcome::{Coverage, Failure, Outcome, TraceEntry, TraceEvent};
 pub use scenario::{Protocol, Scenario, ScenarioClass};
 pub use topology::NodeKind;

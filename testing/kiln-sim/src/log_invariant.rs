@@ -35,6 +35,8 @@ struct CallHistory {
 #[derive(Default)]
 pub(crate) struct LogInvariant {
     calls: BTreeMap<CallId, CallHistory>,
+    /// The version of the group table that has been checked.
+    table_version: u64,
 }
 
 impl LogInvariant {
@@ -112,7 +114,15 @@ impl LogInvariant {
             history.traced_record_count = history.traced_record_count.max(length.record_count);
             check_quorum(call_id, history, nodes, environment);
         }
-        if let (NodeKind::Log(zone), Some(replica)) = (kind, process.get_replica()) {
+        if matches!(kind, NodeKind::LogHost(_) | NodeKind::PoolReplica(..))
+            && std::mem::replace(&mut self.table_version, environment.pool.table.version)
+                != self.table_version
+        {
+            self.calls
+                .keys()
+                .for_each(|&call_id| check_listed(call_id, environment));
+        }
+        if let (Some(zone), Some((replica, _))) = (kind.zone(), process.get_replica()) {
             for (&call_id, history) in &mut self.calls {
                 let Some(head) = replica.get_log_head(call_id) else {
                     continue;
@@ -203,6 +213,22 @@ impl LogInvariant {
     }
 }
 
+/// Checks that readers find a call with a durable entry, in its group or in the archive.
+fn check_listed(call_id: CallId, environment: &mut Environment) {
+    if !environment.pool.is_listed(call_id.log_group())
+        && !environment.archive.has_manifest(call_id).unwrap_or(false)
+    {
+        let evidence = format!(
+            "call {call_id} at {:?}: {:?}",
+            environment.get_elapsed_time(),
+            environment.pool.table
+        );
+        environment
+            .outcome
+            .add_failure("log_group_retired", evidence);
+    }
+}
+
 /// Checks that no two voting replicas, which could form a quorum, both lack a durable entry.
 fn check_quorum(
     call_id: CallId,
@@ -213,13 +239,16 @@ fn check_quorum(
     let Some((&term, &TermHistory { durable, .. })) = history.terms.last_key_value() else {
         return;
     };
-    let heads: [_; ZONE_COUNT as usize] = std::array::from_fn(|zone| {
-        nodes[NodeKind::Log(zone as u32).index()]
-            .process
-            .as_ref()?
-            .get_replica()?
-            .get_log_head(call_id)
-    });
+    check_listed(call_id, environment);
+    let mut heads = [None; ZONE_COUNT as usize];
+    for (replica, key) in nodes
+        .iter()
+        .filter_map(|node| node.process.as_ref()?.get_replica())
+    {
+        if key.group == call_id.log_group() && environment.pool.has_slot(key) {
+            heads[key.get_zone() as usize] = replica.get_log_head(call_id);
+        }
+    }
     let lacks_entry = |(last_term, length): &&(u32, LogLength)| {
         (*last_term, length.entry_count()) < (term, durable.entry_count())
     };

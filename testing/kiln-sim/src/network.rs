@@ -72,7 +72,9 @@ impl Network {
     pub(crate) fn new() -> Self {
         Self {
             endpoints: Vec::new(),
-            hosts: NodeKind::list_all().map(|_| Host::default()).collect(),
+            hosts: NodeKind::list_with_pool(crate::log_pool::POOL_HOST_COUNT)
+                .map(|_| Host::default())
+                .collect(),
         }
     }
 

@@ -10,9 +10,9 @@ use kiln_log::ReplicaSettings;
 use kiln_models::{LogNormal, Profile};
 use rand::{Rng, SeedableRng};
 
-use crate::Fault;
 use crate::environment::SimulationRng;
 use crate::fault_schedule::{add_gateway_faults, draw_faults};
+use crate::{Fault, LogPool, NodeKind};
 
 /// Callers continue for this long after the last fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(25);
@@ -82,6 +82,8 @@ pub struct Scenario {
     pub profile: Arc<Profile>,
     /// The replicas' intervals for archiving and checkpoints.
     pub replica_settings: ReplicaSettings,
+    /// Log hosts that join and leave. A fault of a zone's declared replica also hits those of the zone.
+    pub log_pool: Option<LogPool>,
 }
 
 impl Scenario {
@@ -120,6 +122,7 @@ impl Scenario {
             workload,
             profile: Arc::new(profile),
             replica_settings: ReplicaSettings::default(),
+            log_pool: None,
         }
     }
 
@@ -161,6 +164,21 @@ impl Scenario {
             self.uplink_reorderings = draw_interruptions(0.02, 120.0);
         }
         self
+    }
+
+    /// Adds log hosts that join and leave, and so form and retire several groups.
+    pub fn add_log_pool(mut self) -> Self {
+        let mut rng = SimulationRng::seed_from_u64(self.seed.rotate_left(16));
+        self.log_pool = Some(LogPool::draw(&mut rng, self.class, self.fault_period));
+        self
+    }
+
+    pub(crate) fn list_nodes(&self) -> impl Iterator<Item = NodeKind> + use<> {
+        NodeKind::list_with_pool(
+            self.log_pool
+                .as_ref()
+                .map_or(0, |pool| pool.hosts.len() as u32),
+        )
     }
 
     fn draw_scenario(seed: u64, has_gateway_stress: bool) -> Self {

@@ -2,8 +2,11 @@
 
 use std::fmt;
 
+use kiln_log::MAX_REPLICAS_PER_HOST;
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::{Member, Role, Stage};
+
+use crate::log_pool::list_host_nodes;
 
 /// Identifies a simulated process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,14 +19,18 @@ pub enum NodeKind {
     Gateway(u32),
     /// The controller of a zone.
     Controller(u32),
-    /// The replica in a zone of the only log group.
+    /// The replica in a zone of the log group that the cluster file declares.
     Log(u32),
     /// The worker of a stage in a zone.
     Worker(Stage, u32),
+    /// The supervisor of a pool's log host.
+    LogHost(u32),
+    /// The replica that such a host runs on the ports with this index.
+    PoolReplica(u32, u16),
 }
 
 impl NodeKind {
-    /// Lists every node, in the order of [`Self::index`].
+    /// Lists every node outside the pool of log hosts, in the order of [`Self::index`].
     pub(crate) fn list_all() -> impl Iterator<Item = Self> {
         let zones = 0..ZONE_COUNT;
         let workers = Stage::ALL
@@ -37,11 +44,24 @@ impl NodeKind {
             .chain(workers)
     }
 
+    /// Like [`Self::list_all`], followed by the nodes of `host_count` pool hosts.
+    pub(crate) fn list_with_pool(host_count: u32) -> impl Iterator<Item = Self> {
+        Self::list_all().chain((0..host_count).flat_map(list_host_nodes))
+    }
+
     pub(crate) fn index(self) -> usize {
         let (row, zone) = match self {
             Self::Client => return 0,
             Self::Claims => return 1,
             Self::Gateway(index) => return 2 + index as usize,
+            Self::LogHost(host) => return Self::PoolReplica(host, MAX_REPLICAS_PER_HOST).index(),
+            Self::PoolReplica(host, index) => {
+                let first_index =
+                    Self::Worker(Stage::ALL[Stage::ALL.len() - 1], ZONE_COUNT).index();
+                return first_index
+                    + host as usize * usize::from(MAX_REPLICAS_PER_HOST + 1)
+                    + usize::from(index);
+            }
             Self::Controller(zone) => (0, zone),
             Self::Log(zone) => (1, zone),
             Self::Worker(stage, zone) => (2 + stage as u32, zone),
@@ -58,6 +78,7 @@ impl NodeKind {
     pub(crate) fn zone(self) -> Option<u32> {
         match self {
             Self::Client | Self::Claims => None,
+            Self::LogHost(host) | Self::PoolReplica(host, _) => Some(host % ZONE_COUNT),
             Self::Gateway(zone)
             | Self::Controller(zone)
             | Self::Log(zone)
@@ -68,10 +89,10 @@ impl NodeKind {
     /// Builds the node's membership entry, whose address is its name.
     pub(crate) fn build_member(self) -> Member {
         let role = match self {
-            Self::Client | Self::Claims => Role::Client,
+            Self::Client | Self::Claims | Self::LogHost(_) => Role::Client,
             Self::Gateway(_) => Role::Gateway,
             Self::Controller(_) => Role::Controller,
-            Self::Log(_) => Role::Log,
+            Self::Log(_) | Self::PoolReplica(..) => Role::Log,
             Self::Worker(..) => Role::Worker,
         };
         Member {
@@ -92,6 +113,8 @@ impl fmt::Display for NodeKind {
             Self::Gateway(index) => write!(formatter, "gateway-{index}"),
             Self::Controller(zone) => write!(formatter, "controller-{zone}"),
             Self::Log(zone) => write!(formatter, "log-{zone}"),
+            Self::LogHost(host) => write!(formatter, "host-{host}"),
+            Self::PoolReplica(host, index) => write!(formatter, "log-{host}.{index}"),
             Self::Worker(stage, zone) => write!(formatter, "{}-{zone}", stage.name()),
         }
     }

@@ -60,7 +60,7 @@ impl<'a> World<'a> {
                 next_pause: Duration::ZERO..Duration::ZERO,
             }
         };
-        let nodes = NodeKind::list_all().map(create_node).collect();
+        let nodes = scenario.list_nodes().map(create_node).collect();
         Self {
             environment,
             network: Network::new(),
@@ -81,7 +81,7 @@ impl<'a> World<'a> {
             }
             self.run_until(self.environment.true_time + SETTLE_CHECK_INTERVAL);
         }
-        for kind in NodeKind::list_all() {
+        for kind in self.environment.scenario.list_nodes() {
             self.stop_process(kind);
         }
         check_history(self.environment, &self.log_invariant)
@@ -103,6 +103,7 @@ impl<'a> World<'a> {
                         self.schedule_wake(kind, Timestamp::ZERO);
                     }
                 }
+                Event::Reassign(kind) => self.schedule_wake(kind, Timestamp::ZERO),
                 Event::StartFault(index) => self.start_fault(index),
                 Event::EndFault(index) => self.end_fault(index),
             }
@@ -135,8 +136,9 @@ impl<'a> World<'a> {
             return;
         }
         node.wake_at = Timestamp::MAX;
-        let is_drained =
-            node.process.is_none() && environment.faults.has_fault(kind, Action::Drain);
+        let is_drained = node.process.is_none()
+            && (environment.faults.has_fault(kind, Action::Drain)
+                || environment.is_unassigned(kind));
         if is_drained
             || environment.faults.is_down(kind)
             || environment.faults.has_fault(kind, Action::Pause)
@@ -203,6 +205,9 @@ impl<'a> World<'a> {
                 &mut self.environment.outcome.coverage,
             );
             self.network.remove_process(&mut self.environment, kind);
+            if let Some((_, is_running)) = self.environment.pool.replicas.get_mut(&kind) {
+                *is_running = false;
+            }
             if let NodeKind::Gateway(zone) = kind {
                 self.environment.carrier_network.reset_gateway(zone);
                 if process.describe_pending_work(Timestamp::ZERO).is_some() {
@@ -241,11 +246,15 @@ impl<'a> World<'a> {
                 Some(process) => process.describe_pending_work(
                     node.clock.convert_to_local(self.environment.true_time),
                 )?,
+                None if self.environment.is_unassigned(kind) => return None,
                 None => "not running".to_owned(),
             };
             Some(format!("{kind}: {work}"))
         };
-        let descriptions: Vec<_> = NodeKind::list_all()
+        let descriptions: Vec<_> = self
+            .environment
+            .scenario
+            .list_nodes()
             .zip(&self.nodes)
             .filter_map(describe_node)
             .collect();

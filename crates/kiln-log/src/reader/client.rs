@@ -11,7 +11,7 @@ use kiln_protocol::CallId;
 use kiln_protocol::node::Service;
 
 use crate::fragments::Assembler;
-use crate::wire::{Body, Fetch, Message, decode_message, encode_control};
+use crate::wire::{Body, Fetch, ListCalls, Message, decode_message, encode_control};
 use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
 
 /// A request that is unanswered for this long is followed by a ping, and fails if that is too.
@@ -100,9 +100,14 @@ impl ReplicaClient {
     }
 
     /// Returns `None` if the replica does not answer.
-    pub fn send_request(&self, request: Body) -> Result<Option<Body>, ProtocolError> {
+    pub fn send_request(&self, mut request: Body) -> Result<Option<Body>, ProtocolError> {
         if self.address.is_empty() {
             return Ok(None);
+        }
+        if let Body::Fetch(Fetch { group, .. }) | Body::ListCalls(ListCalls { group, .. }) =
+            &mut request
+        {
+            *group = Some(self.id.group.into());
         }
         let request = encode_control(request);
         loop {
@@ -115,7 +120,7 @@ impl ReplicaClient {
                 )
                 .and_then(|connection| self.exchange_messages(connection, &request));
             match result {
-                Ok(reply) => return Ok(Some(reply?).filter(|reply| self.is_own_reply(reply))),
+                Ok(reply) => return reply.map(Some),
                 // The replica may have restarted while the connection was idle.
                 Err(kiln_net::Error::Disconnected { .. }) if was_pooled => {}
                 Err(error) => {
@@ -124,16 +129,6 @@ impl ReplicaClient {
                 }
             }
         }
-    }
-
-    /// Another group's replica may have taken the address.
-    fn is_own_reply(&self, reply: &Body) -> bool {
-        let group = match reply {
-            Body::CallList(list) => list.group,
-            Body::FetchReply(reply) => reply.group,
-            _ => None,
-        };
-        group.is_none_or(|group| group == u32::from(self.id.group))
     }
 
     fn exchange_messages(

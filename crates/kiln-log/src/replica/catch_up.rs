@@ -372,6 +372,7 @@ impl Replica {
         let fetch = Fetch {
             call_id,
             incarnation: Some(self.incarnation),
+            group: Some(self.id.group.into()),
             version: log.map(StoredLog::version).unwrap_or_default(),
             committed_count: log.map_or(0, StoredLog::committed_count),
             first_held_frame: needs_open_turn.then(|| log.map_or(0, |log| log.frames.start())),

@@ -27,6 +27,7 @@ impl Replica {
                 connection,
                 Body::ListCalls(ListCalls {
                     incarnation: Some(self.incarnation),
+                    group: Some(self.id.group.into()),
                 }),
             );
         }
@@ -151,6 +152,7 @@ impl Replica {
             .for_each(|peer| peer.has_listed_calls = false);
         self.send_to_peers(Body::ListCalls(ListCalls {
             incarnation: Some(self.incarnation),
+            group: Some(self.id.group.into()),
         }));
     }
 

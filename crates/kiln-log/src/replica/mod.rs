@@ -56,7 +56,7 @@ use self::rewrite::{FullCheckpoint, RewriteSchedule};
 use self::writers::Writers;
 use crate::incarnation::{IncarnationSet, Origin, build_incarnation};
 use crate::stored_log::StoredLog;
-use crate::wire::{Body, CleanStop, Message, ReplicaStatus, decode_message};
+use crate::wire::{Body, CleanStop, Fetch, ListCalls, Message, ReplicaStatus, decode_message};
 use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -236,6 +236,17 @@ impl Replica {
             Message::Control(body) => body,
         };
         match body {
+            Body::Fetch(Fetch {
+                group: Some(group), ..
+            })
+            | Body::ListCalls(ListCalls {
+                group: Some(group), ..
+            })
+            | Body::Status(ReplicaStatus { group, .. })
+                if group != u32::from(self.id.group) =>
+            {
+                return Err(ProtocolError::WrongGroup(group));
+            }
             Body::WriterHello(hello) => self.handle_writer_hello(connection, &hello, now),
             Body::Fence(fence) => self.handle_fence(connection, &fence, now)?,
             Body::Read(read) => self.handle_read(connection, read),

@@ -180,7 +180,6 @@ impl Replica {
                 call.log.build_state(fetch.call_id, first_index)
             }),
             is_trusted,
-            group: Some(self.id.group.into()),
             is_incomplete: Some(!is_trusted && !self.is_complete()),
             is_archived: self.archived_calls.contains(fetch.call_id),
             chunks: (call.filter(|call| fetch.incarnation.is_none() || call.log.is_closed()))
@@ -221,7 +220,6 @@ impl Replica {
                 incarnation,
                 calls: calls.collect(),
                 status,
-                group: Some(self.id.group.into()),
                 is_incomplete: Some(!self.is_complete()),
             }),
         );

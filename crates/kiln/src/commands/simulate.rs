@@ -26,6 +26,9 @@ pub(crate) struct Arguments {
     /// Add short random pauses of every node, and delay spikes between a SIP carrier and the gateways
     #[arg(long)]
     noisy_machines: bool,
+    /// Add log hosts that join and leave, and so form and retire several log groups
+    #[arg(long)]
+    log_pool: bool,
     /// Start no further seed after a failure
     #[arg(long)]
     fail_fast: bool,
@@ -41,6 +44,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         threads,
         stress_gateways,
         noisy_machines,
+        log_pool,
         fail_fast,
         trace,
     } = arguments;
@@ -57,6 +61,10 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         })
         .map(|scenario| match noisy_machines {
             true => scenario.add_machine_noise(),
+            false => scenario,
+        })
+        .map(|scenario| match log_pool {
+            true => scenario.add_log_pool(),
             false => scenario,
         });
 
@@ -100,6 +108,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let flags = [
         (stress_gateways, " --stress-gateways"),
         (noisy_machines, " --noisy-machines"),
+        (log_pool, " --log-pool"),
     ];
     let flags: String = (flags
         .iter()

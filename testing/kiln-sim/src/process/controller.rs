@@ -5,33 +5,45 @@ use kiln_claims::KinrossAgent;
 use kiln_controller::{Controller, Output, Settings};
 use kiln_log::Writer;
 use kiln_protocol::node::{Hello, Member, Service};
-use kiln_protocol::{PROTOCOL_VERSION, Timestamp, ZONE_COUNT};
+use kiln_protocol::{PROTOCOL_VERSION, Timestamp};
 use rand::Rng;
 
 use super::{Context, Process};
 use crate::network::{Input, Segment};
 use crate::{Coverage, NodeKind};
 
-pub(super) struct ControllerProcess(Controller);
+/// Holds the controller, and when it next hears of the pool's replicas.
+pub(super) struct ControllerProcess(Controller, Timestamp);
 
 impl ControllerProcess {
     pub(super) fn new(context: &mut Context) -> Self {
         let seed = context.environment.rng.random();
-        let mut controller = Controller::new(
+        let controller = Controller::new(
             Settings::default(),
             &context.node.build_member(),
             &KinrossAgent.prompts(),
             seed,
             context.now,
         );
-        let members = NodeKind::list_all().filter(|node| {
-            matches!(
-                node,
-                NodeKind::Gateway(_) | NodeKind::Controller(_) | NodeKind::Log(_)
-            )
-        });
-        controller.set_members(&members.map(NodeKind::build_member).collect::<Vec<_>>());
-        Self(controller)
+        let mut process = Self(controller, Timestamp::MAX);
+        process.update_members(context);
+        process
+    }
+
+    fn update_members(&mut self, context: &mut Context) {
+        let environment = &mut *context.environment;
+        let others = NodeKind::list_all()
+            .filter(|node| matches!(node, NodeKind::Gateway(_) | NodeKind::Controller(_)));
+        let replicas = environment
+            .list_replicas(context.node)
+            .into_iter()
+            .map(|(_, member)| member);
+        self.0.set_members(&Vec::from_iter(
+            others.map(NodeKind::build_member).chain(replicas),
+        ));
+        if environment.scenario.log_pool.is_some() {
+            self.1 = context.now + environment.draw_delay(50_000..1_000_000);
+        }
     }
 }
 
@@ -71,14 +83,16 @@ impl Process for ControllerProcess {
     }
 
     fn run_iteration(&mut self, context: &mut Context) -> Option<Timestamp> {
+        if context.now >= self.1 {
+            self.update_members(context);
+        }
         let (controller, now) = (&mut self.0, context.now);
         controller.set_unix_ms(context.unix_ms);
         if context.is_draining {
             controller.start_draining(now);
         }
         controller.dial_log_replicas(now, |address| {
-            let replica = (0..ZONE_COUNT)
-                .map(NodeKind::Log)
+            let replica = (context.environment.scenario.list_nodes())
                 .find(|node| node.to_string() == address);
             context.open_connection(
                 replica.expect("`address` is a replica's name"),

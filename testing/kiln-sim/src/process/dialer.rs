@@ -27,6 +27,21 @@ impl Dialer {
         }
     }
 
+    /// Dials `node` in place of any other of its zone, once no connection to the zone is open.
+    pub(super) fn set_zone_node(&mut self, node: NodeKind) {
+        match self
+            .links
+            .iter_mut()
+            .find(|(other, _)| other.zone() == node.zone())
+        {
+            Some((_, LinkState::Open(_))) => {}
+            Some((other, _)) => *other = node,
+            None => self
+                .links
+                .push((node, LinkState::WaitingUntil(Timestamp::ZERO))),
+        }
+    }
+
     /// Returns the zone of the node that `connection` was dialled to.
     pub(super) fn get_zone(&self, connection: ConnectionId) -> u32 {
         let link = self

@@ -6,7 +6,9 @@ mod controller;
 mod dialer;
 mod gateway;
 mod ingest;
+mod log_host;
 mod replica;
+mod slot;
 mod tool;
 mod worker;
 
@@ -16,7 +18,7 @@ use kiln_protocol::node::{Service, Stage};
 use kiln_protocol::{ConnectionId, Timestamp};
 
 pub(crate) use self::client::CALLER_START_TIME;
-use crate::environment::Environment;
+use crate::environment::{DiskKey, Environment};
 use crate::network::{Input, Network};
 use crate::{Coverage, NodeKind, Protocol};
 
@@ -37,7 +39,7 @@ pub(crate) trait Process {
         None
     }
 
-    fn get_replica(&self) -> Option<&Replica> {
+    fn get_replica(&self) -> Option<(&Replica, DiskKey)> {
         None
     }
 }
@@ -92,7 +94,10 @@ pub(crate) fn start_process(context: &mut Context) -> Box<dyn Process> {
         NodeKind::Gateway(zone) => Box::new(gateway::GatewayProcess::new(context, zone)),
         NodeKind::Claims => Box::new(claims::ClaimsProcess::new(context)),
         NodeKind::Controller(_) => Box::new(controller::ControllerProcess::new(context)),
-        NodeKind::Log(zone) => Box::new(replica::ReplicaProcess::new(context, zone)),
+        NodeKind::Log(_) | NodeKind::PoolReplica(..) => {
+            Box::new(replica::ReplicaProcess::new(context))
+        }
+        NodeKind::LogHost(host) => Box::new(log_host::LogHostProcess::new(host)),
         NodeKind::Worker(Stage::Tool, _) => Box::new(tool::ToolProcess::new(context)),
         NodeKind::Worker(stage, _) => {
             Box::new(worker::WorkerProcess::with_simulated_model(context, stage))
