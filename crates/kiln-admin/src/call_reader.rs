@@ -34,7 +34,12 @@ impl CallReader {
                 live.unavailable_groups.push(group);
                 continue;
             };
-            let removed = reader.list_live_calls()?;
+            // That reader also finds the pools' groups.
+            let mut removed = reader.list_live_calls()?;
+            removed.unavailable_groups.retain(|&other| other == group);
+            removed
+                .calls
+                .retain(|call| call.call_id.log_group() == group);
             live.unavailable_groups.extend(removed.unavailable_groups);
             live.calls.extend(removed.calls);
             live.calls.sort_by_key(|call| call.call_id);

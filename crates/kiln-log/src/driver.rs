@@ -23,6 +23,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for two replicas that drain together to learn of each other.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(300);
+/// Search indexes poll every change stream for ever, so the pools' groups share this many in each zone.
+const POOL_STREAM_COUNT: u16 = 8;
 /// Twice the writers' keepalive interval.
 const MIN_ORPHAN_TIMEOUT_MS: u64 = 1000;
 /// Twice the writers' heartbeat interval.
@@ -133,7 +135,10 @@ pub fn run(
     };
     let is_remote = archive.s3.is_some();
     let archive = Archive::open(archive)?;
-    let stream = format!("{}-{}", id.group, id.slot);
+    let stream = match settings.host_id {
+        None => format!("{}-{}", id.group, id.slot),
+        Some(_) => format!("pool{}-{}", id.group % POOL_STREAM_COUNT, id.slot),
+    };
     let worker = ArchiveWorker::spawn(archive.clone(), stream, wake.clone())?;
     let mut replay = Replay::default();
     let journals = JournalPair::open(&settings.store, wake, |kind, location, blob| {
@@ -594,6 +599,7 @@ impl Driver {
                 "unrecovered_calls",
                 self.replica.unrecovered_call_count() as u64,
             ),
+            ("sealed", self.replica.is_sealed().into()),
             ("disk_used_bytes", usage.used_bytes),
             ("disk_quota_bytes", usage.quota_bytes),
             ("unsynced_bytes", usage.backlog_bytes),

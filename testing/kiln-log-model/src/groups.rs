@@ -68,7 +68,7 @@ struct Process {
     incarnation_count: u8,
     /// One bit for each known incarnation.
     incarnations: u16,
-    /// This incarnation has seen the table name its process.
+    /// This incarnation has seen the table name its process, or has resumed an unfinished one that had.
     is_confirmed: bool,
     /// The writer saw this incarnation when it opened the call.
     is_initial: bool,
@@ -275,6 +275,7 @@ impl GroupModel {
                     start_count: process.start_count + 1,
                     incarnation_count: process.incarnation_count,
                     incarnations: process.incarnations * u16::from(is_current),
+                    is_confirmed: process.is_confirmed && is_current && !process.is_finished,
                     is_complete: process.is_complete && is_current,
                     has_call: process.has_call && !loses_data,
                     is_trusted: process.is_trusted && is_current,

@@ -32,6 +32,7 @@ impl Replica {
             incarnations: self.incarnations.ids().to_vec(),
             calls: calls.collect(),
             is_complete: Some(self.is_complete()),
+            is_open: self.is_open().then_some(true),
         }));
         self.disk.journals.entries.commit();
     }
@@ -53,6 +54,9 @@ impl Replica {
         };
         if self.has_incarnation_after(&record.incarnations) {
             return;
+        }
+        if record.is_open() {
+            self.confirmed_incarnation = self.incarnation;
         }
         let mut is_complete = record.is_complete();
         for stopped in record.calls {

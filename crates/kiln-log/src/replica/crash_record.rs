@@ -35,6 +35,7 @@ pub(super) struct CrashRecorder {
     replace_at: Option<Timestamp>,
     sync_marks: [SyncMark; 2],
     incarnation_digest: u64,
+    is_open: bool,
     /// Each is recorded once the journal is synced to the position, as its votes are sent.
     new_calls: VecDeque<(Position, CallId)>,
     archived_calls: Vec<CallId>,
@@ -58,11 +59,12 @@ impl Replica {
     /// Returns the next change of the crash record. A driver that keeps the record must apply it
     /// before [`Self::poll_transmit`], and must discard the record before [`Self::stop`].
     pub fn poll_crash_record(&mut self, now: Timestamp) -> Option<CrashRecordUpdate> {
-        let is_complete = self.is_complete();
+        let (is_complete, is_open) = (self.is_complete(), self.is_open());
         let (recorder, journals) = (&mut self.crash_recorder, &self.disk.journals);
         let sync_marks =
             [&journals.entries, &journals.checkpoints].map(|journal| journal.build_sync_mark());
         let is_replacement = recorder.replace_at.is_none_or(|time| now >= time)
+            || recorder.is_open != is_open
             || recorder.incarnation_digest != self.incarnations.digest();
         let synced_position = journals.entries.synced_position();
         let synced_count = (recorder.new_calls).partition_point(|call| call.0 <= synced_position);
@@ -99,6 +101,7 @@ impl Replica {
             .collect();
         record.incarnations = self.incarnations.ids().to_vec();
         record.is_complete = Some(is_complete);
+        (record.is_open, recorder.is_open) = (Some(is_open), is_open);
         Some(CrashRecordUpdate::Replace(record.encode_to_vec()))
     }
 
@@ -118,6 +121,9 @@ impl Replica {
         if is_current {
             self.incarnations.merge(&record.incarnations);
             self.has_complete_journal = record.is_complete();
+            if record.is_open() {
+                self.confirmed_incarnation = self.incarnation;
+            }
         }
         let archived_calls = FxHashSet::from_iter(record.archived_calls);
         for TrustedCall {

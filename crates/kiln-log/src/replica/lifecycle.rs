@@ -23,8 +23,6 @@ enum Stage {
 pub(super) struct Lifecycle {
     stage: Stage,
     started_at: Timestamp,
-    /// Another incarnation does not know whether its slot has finished, or has gone to a successor.
-    confirmed_incarnation: u64,
 }
 
 impl Replica {
@@ -35,7 +33,6 @@ impl Replica {
         self.lifecycle = Some(Lifecycle {
             stage: Stage::Open,
             started_at: now,
-            confirmed_incarnation: 0,
         });
     }
 
@@ -63,26 +60,34 @@ impl Replica {
 
     /// Applies the group table's answer to a report.
     pub fn handle_slot_update(&mut self, update: SlotUpdate, now: Timestamp) {
-        if let Some(lifecycle) = &mut self.lifecycle {
-            lifecycle.confirmed_incarnation = update.incarnation;
-            if update.is_sealed && lifecycle.stage == Stage::Open {
-                lifecycle.stage = Stage::Sealed(now);
-            }
+        if update.incarnation == self.incarnation {
+            self.confirmed_incarnation = self.incarnation;
+        }
+        if let Some(lifecycle) = &mut self.lifecycle
+            && update.is_sealed
+            && lifecycle.stage == Stage::Open
+        {
+            lifecycle.stage = Stage::Sealed(now);
         }
     }
 
     /// Whether the replica may create or recover a call.
     pub(super) fn may_take_calls(&self) -> bool {
         !self.is_finished()
-            && (self.lifecycle.as_ref())
-                .is_none_or(|lifecycle| lifecycle.confirmed_incarnation == self.incarnation)
+            && (self.lifecycle.is_none() || self.confirmed_incarnation == self.incarnation)
+    }
+
+    /// Whether a process that resumes from this one's current disk may take calls without the table.
+    pub(super) fn is_open(&self) -> bool {
+        self.confirmed_incarnation == self.incarnation && !self.is_sealed()
     }
 
     pub(super) fn is_finished(&self) -> bool {
         self.get_stage() == Stage::Finished
     }
 
-    pub(super) fn is_sealed(&self) -> bool {
+    /// Whether the replica's group is about to retire.
+    pub fn is_sealed(&self) -> bool {
         self.get_stage() != Stage::Open
     }
 

@@ -97,6 +97,8 @@ pub struct Replica {
     phase: Phase,
     /// `None` in a group that the cluster file declares.
     lifecycle: Option<lifecycle::Lifecycle>,
+    /// In a pool, any other incarnation does not know whether its slot has finished or gone to a successor.
+    confirmed_incarnation: u64,
     calls: CallMap,
     /// The calls known to exist on which this incarnation may not vote yet.
     unrecovered_calls: FxHashSet<CallId>,
@@ -155,6 +157,7 @@ impl Replica {
             has_complete_journal: false,
             phase: Phase::Running,
             lifecycle: None,
+            confirmed_incarnation: 0,
             unrecovered_calls: replay.logs.keys().copied().collect(),
             calls: replay
                 .logs

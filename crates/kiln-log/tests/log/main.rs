@@ -6,6 +6,7 @@ mod archiving;
 mod backlog;
 mod cluster;
 mod history;
+mod lifecycle;
 mod malformed_input;
 mod network;
 mod overload;

@@ -18,6 +18,7 @@ enum Exchange {
 
 pub(super) struct SlotClient {
     pub(super) holder: SlotHolder,
+    group: u16,
     exchange: Exchange,
     last_report: SlotReport,
     pub(super) deadline: Timestamp,
@@ -33,6 +34,7 @@ impl SlotClient {
                 process_id,
                 context.node.to_string(),
             ),
+            group: id.group,
             exchange: Exchange::Idle,
             last_report: SlotReport::default(),
             deadline: Timestamp::ZERO,
@@ -67,6 +69,11 @@ impl SlotClient {
                 if is_available || environment.rng.random_bool(0.1) {
                     let result = self.holder.exchange_state(&environment.archive, report);
                     environment.pool.refresh_table(&environment.archive);
+                    if matches!(result, Ok(None))
+                        && environment.pool.find_group(self.group).is_some()
+                    {
+                        environment.outcome.coverage.add_count("pool.handovers", 1);
+                    }
                     if is_available {
                         self.exchange =
                             Exchange::Answered(result.expect("the archive is in memory"));

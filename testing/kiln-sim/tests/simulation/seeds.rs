@@ -20,6 +20,15 @@ fn random_faults_break_no_promise() {
 }
 
 #[test]
+fn log_hosts_join_and_leave_under_random_faults() {
+    let scenarios = (0..8).map(|seed| Scenario::from_seed(seed).add_log_pool());
+    run_scenarios(scenarios, available_parallelism().unwrap(), |outcome| {
+        assert_eq!(outcome.failures, [], "seed {}", outcome.seed);
+        assert!(outcome.coverage.0["pool.new_slots"] > 3);
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..3 {
         let [first, second] = [(); 2].map(|()| run_scenario(&Scenario::from_seed(seed)));
