@@ -297,20 +297,20 @@ impl CallCheck<'_> {
             if digest == NO_AUDIO {
                 continue;
             }
-            let Some(frame) = self
-                .observation
-                .digests
-                .iter()
-                .position(|sent| *sent == digest)
-            else {
-                let explanation = format!(
-                    "a late frame at log index {position} has audio that the caller never sent"
-                );
-                self.report_violation(FramesLost, explanation);
-                continue;
-            };
-            let Some((_, positions)) = holes.iter().find(|(frames, _)| frames.contains(&frame))
-            else {
+            // The holes come first, because a logged frame can have the same digest by chance.
+            let sent = &self.observation.digests;
+            let Some((frame, positions)) = holes.iter().find_map(|(frames, positions)| {
+                Some((
+                    frames.clone().find(|frame| sent[*frame] == digest)?,
+                    positions,
+                ))
+            }) else {
+                if !sent.contains(&digest) {
+                    let explanation = format!(
+                        "a late frame at log index {position} has audio that the caller never sent"
+                    );
+                    self.report_violation(FramesLost, explanation);
+                }
                 continue;
             };
             if !positions.contains(&position) {

@@ -111,16 +111,14 @@ impl CallCheck<'_> {
         let mut has_held_speech = false;
         for (_, run) in starts {
             let departure = run.get_first_departure();
-            let Some(Conflict { frames, .. }) = self.find_conflict(departure, is_word_known) else {
+            if self.find_conflict(departure, is_word_known).is_none() {
                 continue;
-            };
-            let onset = frames.start..frames.end.min(frames.start + ONGOING_SPEECH_FRAMES);
-            let hold = self.measure_uplink_hold(onset, departure, log_indexes, offsets);
-            if self
-                .find_conflict(departure - hold, is_word_known)
-                .is_some()
-                || !self.is_reading_input(departure, log_indexes, offsets)
-            {
+            }
+            let delay = self.measure_uplink_delay(departure, log_indexes, offsets);
+            if delay.is_none_or(|delay| {
+                self.find_conflict(departure - delay, is_word_known)
+                    .is_some()
+            }) {
                 return false;
             }
             has_held_speech = true;

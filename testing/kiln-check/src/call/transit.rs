@@ -23,26 +23,31 @@ impl CallCheck<'_> {
             || count_frames(runs.filter(|run| run.is_held())) <= MAX_FRAMES_HELD_IN_PAUSE
     }
 
-    /// Returns whether the gateway had read a frame shortly before a start that left it by
-    /// `departure`. Otherwise its input was unread or overdue, and either forbids a start.
-    pub(super) fn is_reading_input(
+    /// Returns the delay of the newest frame that the gateway had read by `time`. A gateway reads
+    /// all that has arrived, so the network still held the later ones. Returns `None` without a
+    /// network, or if the gateway had read nothing shortly before: its input may have been unread.
+    pub(super) fn measure_uplink_delay(
         &self,
-        departure: Timestamp,
+        time: Timestamp,
         log_indexes: &LogIndexes,
         offsets: &ClockOffsets,
-    ) -> bool {
-        let period = departure - MAX_SENDER_LAG - MAX_INPUT_AGE..=departure;
-        let frames = 0..self.observation.count_frames_by(departure);
-        (frames.rev())
-            .filter_map(|frame| self.map_read_time(log_indexes.get(frame)?, offsets))
-            .take_while(|time| time >= period.start())
-            .any(|time| period.contains(&time))
+    ) -> Option<Duration> {
+        let observation = self.observation;
+        let (frame, read_time) = (0..observation.count_frames_by(time))
+            .rev()
+            .filter_map(|frame| {
+                Some((frame, self.map_read_time(log_indexes.get(frame)?, offsets)?))
+            })
+            .find(|(_, read_time)| *read_time <= time)?;
+        (self.faults.has_carrier_network && time - read_time <= MAX_SENDER_LAG + MAX_INPUT_AGE)
+            .then(|| read_time - observation.get_delivery_time(frame))
     }
 
     /// Returns the longest time for which the network held any of the caller's `frames`.
     ///
     /// The log has only the time at which the gateway read a frame. That shows the network's delay
-    /// only if the gateway ran, and so kept sending, from the frames' delivery until `end_time`.
+    /// only if the gateway kept sending from the frames' delivery until `end_time`, or was still
+    /// reading earlier frames then.
     pub(super) fn measure_uplink_hold(
         &self,
         frames: Range<u32>,
@@ -52,7 +57,11 @@ impl CallCheck<'_> {
     ) -> Duration {
         let observation = self.observation;
         let period = observation.get_delivery_time(frames.start)..end_time;
-        if !self.faults.has_carrier_network || !observation.has_gateway_sent_throughout(period) {
+        let is_reading_earlier_frames = (self.measure_uplink_delay(end_time, log_indexes, offsets))
+            .is_some_and(|delay| end_time - delay < observation.get_delivery_time(frames.end - 1));
+        if !self.faults.has_carrier_network
+            || !(is_reading_earlier_frames || observation.has_gateway_sent_throughout(period))
+        {
             return Duration::ZERO;
         }
         let delays = frames.filter_map(|frame| {

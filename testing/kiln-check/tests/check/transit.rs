@@ -104,13 +104,15 @@ fn gap_is_a_restart_only_if_the_gateway_made_it() {
 }
 
 #[test]
-fn late_speech_excuses_a_start_only_if_the_gateway_kept_sending_and_reading() {
+fn late_speech_excuses_a_start_only_if_the_gateway_was_reading_earlier_frames() {
     // The reply starts 200 ms into the caller's word. Until `read_frame`, the gateway reads
     // either nothing or a stream whose delay grows.
     for (has_network, read_frame, is_reading, sender_gap_ms, expected) in [
         (true, 605, true, 0, None),
         (true, 605, false, 0, Some(TalkOvers)),
-        (true, 605, true, 200, Some(TalkOvers)),
+        (true, 605, true, 200, None),
+        (true, 605, false, 200, Some(TalkOvers)),
+        (true, 600, true, 200, Some(TalkOvers)),
         (true, 595, true, 0, Some(TalkOvers)),
         (false, 605, true, 0, Some(TalkOvers)),
     ] {
@@ -136,6 +138,24 @@ fn late_speech_excuses_a_start_only_if_the_gateway_kept_sending_and_reading() {
             report.excused.get_count(SpeechHeldInTransit),
             expected_count
         );
+    }
+}
+
+#[test]
+fn late_speech_excuses_audio_that_plays_on_only_if_the_gateway_was_reading_earlier_frames() {
+    // The caller speaks from frame 613 to 653, and the gateway reads all of that after the reply.
+    for (is_reading, expected) in [(true, None), (false, Some(StaleAudio))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = true;
+            for first_frame in (613..653).step_by(WORD_FRAMES as usize) {
+                (history.spoken_words).push(("also", first_frame, WordKind::Speech));
+            }
+            let first_frame = if is_reading { 490 } else { 610 };
+            for frame in first_frame..730 {
+                history.logged_frames[frame as usize].client_clock_us =
+                    history.get_client_clock((frame + 120).min(730));
+            }
+        });
     }
 }
 
