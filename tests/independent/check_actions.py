@@ -72,7 +72,8 @@ def check_actions_finished(history: History) -> Iterator[str]:
             case [dialogue_pb2.ACTION_STATUS_SUCCEEDED]:
                 is_consistent = action.key in applied_keys
             case [dialogue_pb2.ACTION_STATUS_REJECTED]:
-                is_consistent = action.key not in applied_keys
+                # A lookup has no effect, so its tool may give up before the answer.
+                is_consistent = action.key not in applied_keys or action.tool.startswith("look_up_")
             case [dialogue_pb2.ACTION_STATUS_PARKED]:
                 is_expected = action.tool != "pay_offer" or is_payout_expected(action, history)
                 is_resolved = action.key in executed_keys or not is_expected

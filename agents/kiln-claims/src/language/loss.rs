@@ -8,7 +8,7 @@ use super::{Language, Rule, Text, Utterance};
 pub(crate) const TURN_SEPARATOR: &str = " / ";
 /// A turn of at most this many words is quoted whole.
 const MAX_WHOLE_WORDS: usize = 6;
-const MAX_QUOTE_WORDS: usize = 10;
+const MAX_QUOTE_WORDS: usize = 8;
 /// The words of a quotation before its first word of damage.
 const MAX_SUBJECT_WORDS: usize = 6;
 

@@ -77,10 +77,17 @@ impl<'a> Utterance<'a> {
     pub(crate) fn iter_matches(&self, rule: Rule) -> impl Iterator<Item = Range<usize>> {
         // A match may include the placeholder after a window.
         let clamp_index = |index: usize| index.min(self.words.len());
-        self.windows.iter().flat_map(move |(offset, input)| {
+        let ranges = self.windows.iter().flat_map(move |(offset, input)| {
             (self.get_pattern(rule).iter_matches(input)).map(move |range| {
                 clamp_index(offset + range.start)..clamp_index(offset + range.end)
             })
+        });
+        // A window repeats the matches in its overlap with the previous one.
+        let mut previous_end = 0;
+        ranges.filter(move |range| {
+            let is_new = range.start >= previous_end;
+            previous_end = if is_new { range.end } else { previous_end };
+            is_new
         })
     }
 

@@ -3,6 +3,7 @@
 
 use kiln_agent::{ActionStatus, Ending, Trigger};
 use kiln_claims::{Language, LanguageError, Question};
+use rand::prelude::*;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
@@ -355,5 +356,39 @@ fn transfer_for_a_cut_off_turn_goes_on_only_if_the_whole_turn_asks_for_it() {
         call.interrupt_reply(1);
         call.say_turn(rest);
         assert_eq!(call.plan.ending(), expected);
+    }
+}
+
+#[test]
+fn long_turns_with_many_losses_are_answered_in_every_phase() {
+    const CLAUSES: [&str; 12] = [
+        "the leak started under the sink",
+        "a branch went through the roof",
+        "the smoke damaged every room",
+        "my bike was stolen",
+        "i crashed my car",
+        "we were asleep",
+        "it cost four hundred pounds",
+        "my number is zero seven seven zero zero nine",
+        "can i get the payout",
+        "the first one",
+        "<unk>",
+        "and",
+    ];
+    let turns = [
+        POLICY_WORDS,
+        "a pipe burst",
+        "yes",
+        "i would like the payout",
+    ];
+    let mut rng = SmallRng::seed_from_u64(0);
+    for index in 0..600 {
+        let mut call = Conversation::new().play_turns(&turns[..index % 5]);
+        let clauses = (0..rng.random_range(10..90)).map(|_| *CLAUSES.choose(&mut rng).unwrap());
+        let text = Vec::from_iter(clauses).join(" ");
+        call.input.has_gap = rng.random_ratio(1, 5);
+        call.input.is_gap_short = Some(true);
+        call = call.play_turns(&[&text, "yes"]);
+        assert!(call.count_facts("payout") == 0 && !call.get_last_reply().is_empty());
     }
 }

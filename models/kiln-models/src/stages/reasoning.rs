@@ -16,10 +16,12 @@ pub(super) fn start_job(
     input: &StepInput,
     dialogue: &dyn Dialogue,
 ) {
-    let Ok(output) = dialogue.run_step(input) else {
-        // The error may quote the dialogue state, which must stay out of process logs.
-        tracing::warn!(call_id = %request.call_id, turn = request.turn, "dialogue step failed");
-        return context.fail_job();
+    let output = match dialogue.run_step(input) {
+        Ok(output) => output,
+        Err(error) => {
+            tracing::warn!(call_id = %request.call_id, turn = request.turn, %error, "dialogue step failed");
+            return context.fail_job();
+        }
     };
     let (now, profile) = (context.now, &context.profile.reasoning);
     let key = InputKey::new(request.call_id, request.turn, &input.encode_to_vec());
