@@ -16,6 +16,10 @@ its faults and measures itself. It leaves at most 250 kB in OUTPUT. The options 
 
 A host's zone is its index in a list, modulo 3. A host may have several roles. The stand-in claims
 system behaves as in `peak`, and runs on `--claims-host` or else on the first store.
+
+With `--grow FROM TO`, the file has pools instead of hosts. In each role, the first hosts of the
+list (`--initial-fraction`, in whole threes) start at once, and the others join at even intervals
+from FROM to TO seconds after TIME. The claims host may then only be a store or a generator too.
 """
 
 import argparse
@@ -32,6 +36,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import tomllib
 from pathlib import Path
@@ -60,6 +65,10 @@ def list_zones(options: argparse.Namespace, role: str) -> list[int]:
     return [index % 3 for index in range(len(getattr(options, role)))]
 
 
+def get_claims_host(options: argparse.Namespace) -> str:
+    return str(options.claims_host or options.stores[0])
+
+
 def plan_hosts(options: argparse.Namespace) -> dict[str, dict[str, Any]]:
     hosts: dict[str, dict[str, Any]] = {}
     for role in ROLES[:-1]:
@@ -76,9 +85,40 @@ def plan_hosts(options: argparse.Namespace) -> dict[str, dict[str, Any]]:
                 for stage, count in WORKER_COUNTS.items():
                     share = count * options.calls / 40_000 / len(options.workers)
                     host[f"workers.{stage}"] = math.ceil(share)
-    name = options.claims_host or options.stores[0]
+    name = get_claims_host(options)
     hosts.setdefault(name, {"name": name, "address": name, "zone": 1})["claims_server"] = True
     return hosts
+
+
+def list_roles(options: argparse.Namespace, host: str) -> list[str]:
+    return [role for role in ROLES[:-2] if host in getattr(options, role)]
+
+
+def plan_pools(options: argparse.Namespace) -> dict[str, dict[str, Any]]:
+    """Returns a pool for each combination of roles."""
+    pools = {}
+    for name, host in plan_hosts(options).items():
+        if roles := list_roles(options, name):
+            counts = [len(getattr(options, role)) for role in roles]
+            host_count = len(options.controllers) if "controllers" in roles else min(counts)
+            pools["-".join(roles)] = {
+                "calls": math.ceil(options.calls / host_count),
+                "log_replicas": int("logs" in roles),
+                **{key: value for key, value in host.items() if key.split(".")[0] in ROLES},
+            }
+    return pools
+
+
+def compute_join_time(options: argparse.Namespace) -> float:
+    """Returns the Unix time at which this host joins its pool, or 0 to start at once."""
+    times = []
+    for role in list_roles(options, options.host):
+        hosts = getattr(options, role)
+        initial_count = 3 * math.ceil(len(hosts) * options.initial_fraction / 3)
+        index, (first_s, last_s) = hosts.index(options.host) - initial_count, options.grow
+        delay_s = first_s + (last_s - first_s) * index / max(1, len(hosts) - initial_count - 1)
+        times.append(0 if index < 0 else options.start_at + delay_s)
+    return min(times, default=0)
 
 
 def format_table(table: dict[str, Any]) -> str:
@@ -86,7 +126,7 @@ def format_table(table: dict[str, Any]) -> str:
 
 
 def format_cluster_file(options: argparse.Namespace) -> str:
-    settings = {
+    settings: dict[str, Any] = {
         "calls": options.calls,
         "models": "simulated",
         "tls_directory": str(options.tls.resolve()),
@@ -102,6 +142,11 @@ def format_cluster_file(options: argparse.Namespace) -> str:
         ],
     }
     hosts = [f"\n[[host]]\n{format_table(host)}" for host in plan_hosts(options).values()]
+    if options.grow:
+        settings["claims.max_in_flight"] = max(4, math.ceil(settings.pop("calls") / 10))
+        pools = plan_pools(options).items()
+        hosts = [f"\n[pool.{name}]\n{format_table(pool)}" for name, pool in pools]
+        hosts.append(f"\n[[host]]\n{format_table(plan_hosts(options)[get_claims_host(options)])}")
     return "".join([format_table(settings), *(f"{line}\n" for line in options.set), *hosts])
 
 
@@ -120,7 +165,7 @@ def start_kiln(
 
 def list_hosts(options: argparse.Namespace) -> list[str]:
     names = [name for role in ROLES for name in getattr(options, role)]
-    return list(dict.fromkeys([*names, options.claims_host or options.stores[0]]))
+    return list(dict.fromkeys([*names, get_claims_host(options)]))
 
 
 def format_store_url(name: str) -> str:
@@ -144,10 +189,31 @@ def start_nodes(options: argparse.Namespace) -> None:
     (options.directory / "cluster.toml").write_text(format_cluster_file(options))
     if options.host in options.stores:
         start_store(options)
-    if options.host in plan_hosts(options):
-        arguments = ["cluster", "up", f"--host={options.host}", "--no-wait"]
-        if start_kiln(options, "up", *arguments).wait() != 0:
-            sys.exit((options.output / "up.txt").read_text())
+    if options.grow and (join_time := compute_join_time(options)):
+        threading.Timer(join_time - time.time(), start_supervisor, [options]).start()
+    elif options.host in plan_hosts(options):
+        start_supervisor(options)
+
+
+def start_supervisor(options: argparse.Namespace) -> None:
+    arguments = ["cluster", "up", f"--host={options.host}", "--no-wait"]
+    roles = list_roles(options, options.host)
+    if options.grow:
+        if not roles and options.host != get_claims_host(options):
+            return
+        if roles:
+            zone = plan_hosts(options)[options.host]["zone"]
+            arguments += [
+                f"--pool={'-'.join(roles)}",
+                f"--zone={zone}",
+                f"--address={options.host}",
+            ]
+    # A pool's first hosts need the archive, whose stores start at the same time.
+    for _ in range(10 if options.grow else 1):
+        if start_kiln(options, "up", *arguments).wait() == 0:
+            return
+        time.sleep(1)
+    sys.exit((options.output / "up.txt").read_text())
 
 
 def start_bench(options: argparse.Namespace, name: str, *arguments: str) -> subprocess.Popen[bytes]:
@@ -230,6 +296,8 @@ def run_host(options: argparse.Namespace) -> int:
         sys.exit(f"--gateways-per-zone must sum to the {len(options.gateways)} --gateways")
     if options.start_at < time.time() + PREPARATION_S:
         sys.exit(f"--start-at must be at least {PREPARATION_S} s ahead")
+    if options.grow and list_roles(options, get_claims_host(options)):
+        sys.exit("with --grow, the claims host may only be a store or a generator too")
     if options.directory.exists():
         sys.exit(f"{options.directory} exists; run `stop` on every host first")
     if options.host not in list_hosts(options):
@@ -310,6 +378,8 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument("--claims-host", metavar="HOST")
     run.add_argument("--gateways-per-host", type=int, default=1)
     run.add_argument("--controllers-per-host", type=int, default=1)
+    run.add_argument("--grow", type=float, nargs=2, metavar=("FROM", "TO"))
+    run.add_argument("--initial-fraction", type=float, default=0.15, help="default: %(default)s")
     run.add_argument("--set", action="append", default=[], help="a line of the cluster file")
     return parser
 

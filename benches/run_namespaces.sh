@@ -11,6 +11,8 @@
 #   two-zones=PERCENT     loss between zones 0 and 1
 #   controller=PERCENT    loss of what one controller sends
 #   workers=MBIT_S        a cap on the link of zone 0's workers
+#
+# With GROW='FROM TO', the second gateway, controller and replica of each zone join between those seconds.
 set -euo pipefail
 call_count=$1 output_directory=$(realpath "$2") fault=${3%=*} fault_value=${3#*=}
 root=$(realpath "$(dirname "$0")/..")
@@ -41,7 +43,7 @@ run_host() {
         --calls $((call_count * 3 / 2)) --tls "$directory/tls" --directory "$directory/$1" \
         --binaries "$binaries" --output "$output_directory/$1" --gateways "${gateways[@]}" \
         --controllers "${controllers[@]}" --logs "${logs[@]}" --workers "${workers[@]}" \
-        --stores "${carriers[0]}" --generators "${carriers[@]}" -- "${@:2}"
+        --stores "${carriers[0]}" --generators "${carriers[@]}" ${GROW:+--grow $GROW} -- "${@:2}"
 }
 
 # The argument is `add` or `delete`.

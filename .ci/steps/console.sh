@@ -6,12 +6,7 @@
 set -euo pipefail
 directory=$(mktemp --directory)
 trap 'rm -rf "$directory"' EXIT
-if ! command -v promtool >/dev/null; then
-    apt-get update -qq
-    # Unpacked instead of installed, because installing the package starts a server.
-    (cd "$directory" && apt-get download -qq prometheus && dpkg --extract prometheus_*.deb .)
-    PATH="$directory/usr/bin:$PATH"
-fi
+source .ci/unpack-prometheus.sh
 export PYTHONPATH=tests/telephony MYPYPATH=tests/telephony
 mypy --strict tests/console benches/time_admin.py
 promtool check rules deploy/prometheus/alerts.yml

@@ -22,7 +22,9 @@ pub use config::{
 };
 pub use layout::{LocalOptions, plan_local_cluster};
 pub use local::LocalCluster;
-pub use membership::{GatewayFormat, HostRecord, HostState, Membership, NodeLoad};
+pub use membership::{
+    GatewayFormat, HostRecord, HostState, Membership, NodeLoad, Readers, SavedHosts,
+};
 pub use ports::PortReservation;
 pub use supervisor::{LaunchOptions, Supervisor};
 pub use supervisor_lock::{

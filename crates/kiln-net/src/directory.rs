@@ -10,11 +10,11 @@ use rand::seq::IteratorRandom;
 use crate::transport::Transport;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const SEED_PROBABILITY: f64 = 0.25;
 
 pub(crate) struct Subscription {
     seeds: Vec<Member>,
     connection: Option<ConnectionId>,
-    source_address: String,
     retry_at: Timestamp,
 }
 
@@ -28,23 +28,8 @@ impl Subscription {
         Self {
             seeds,
             connection: None,
-            source_address: String::new(),
             retry_at,
         }
-    }
-
-    /// Leaves a source that is no longer a seed, because a silent machine closes no connection.
-    pub(crate) fn set_seeds(&mut self, seeds: Vec<Member>, transport: &mut Transport) {
-        let has_source =
-            |seeds: &[Member]| seeds.iter().any(|seed| seed.address == self.source_address);
-        if let Some(connection) = self.connection
-            && has_source(&self.seeds)
-            && !has_source(&seeds)
-        {
-            transport.close(connection);
-        }
-        self.seeds = seeds;
-        self.retry_at = Timestamp::ZERO;
     }
 
     pub(crate) fn get_deadline(&self) -> Timestamp {
@@ -66,15 +51,18 @@ impl Subscription {
             .take_if(|connection| transport.get_connection(*connection).is_none());
         if self.get_deadline() <= now {
             self.retry_at = now + RETRY_INTERVAL;
-            let sources = self
-                .seeds
+            // All the seeds may have left since the start, and the whole list may be stale.
+            let candidates = if rand::random_bool(SEED_PROBABILITY) || members.is_empty() {
+                &self.seeds
+            } else {
+                members
+            };
+            let sources = candidates
                 .iter()
-                .chain(members)
                 .filter(|member| member.role() != Role::Gateway);
-            if let Some(source) = sources.choose(&mut rand::rng()) {
-                self.source_address.clone_from(&source.address);
-                self.connection = Some(transport.connect(&source.address, Service::Directory));
-            }
+            self.connection = sources
+                .choose(&mut rand::rng())
+                .map(|source| transport.connect(&source.address, Service::Directory));
         }
     }
 }

@@ -62,7 +62,7 @@ impl NodeHandle {
         status
     }
 
-    /// Replaces the members through which the node finds the cluster again after a partition.
+    /// Replaces the members through which a listening node finds the cluster again after a partition.
     pub fn set_seeds(&self, seeds: Vec<Member>) {
         if self.new_seeds.send(seeds).is_ok() {
             self.wake();

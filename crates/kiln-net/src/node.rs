@@ -221,13 +221,10 @@ impl Node {
     /// It reports every socket that is ready, and may return early with no event.
     pub fn poll(&mut self, deadline: Timestamp) -> io::Result<()> {
         let now = read_clock();
-        if let Some(seeds) = self.new_seeds.try_iter().last() {
-            match &mut self.membership {
-                Membership::Gossip(gossip) => gossip.set_seeds(seeds),
-                Membership::Subscription(subscription) => {
-                    subscription.set_seeds(seeds, &mut self.transport)
-                }
-            }
+        if let Membership::Gossip(gossip) = &mut self.membership
+            && let Some(seeds) = self.new_seeds.try_iter().last()
+        {
+            gossip.set_seeds(seeds);
         }
         let (members, membership_deadline) = match &mut self.membership {
             Membership::Gossip(gossip) => (

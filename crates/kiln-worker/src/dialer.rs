@@ -27,7 +27,9 @@ struct Link {
 }
 
 pub(crate) struct Dialer {
-    pub(crate) subset: Subset,
+    subset: Subset,
+    /// The names and addresses of the controllers from which the subset was last selected.
+    candidates: Option<Vec<(String, String)>>,
     drain_timeout: Duration,
     /// By controller address.
     links: BTreeMap<String, Link>,
@@ -37,12 +39,36 @@ impl Dialer {
     pub(crate) fn new(drain_timeout: Duration) -> Self {
         Self {
             subset: Subset::default(),
+            candidates: None,
             drain_timeout,
             links: BTreeMap::new(),
         }
     }
 
+    pub(crate) fn get_subset(&self) -> &Subset {
+        &self.subset
+    }
+
+    pub(crate) fn set_subset(&mut self, now: Timestamp, subset: Subset, node: &Node) {
+        self.candidates.take_if(|_| {
+            subset.peer_keys != self.subset.peer_keys || subset.key != self.subset.key
+        });
+        self.subset = subset;
+        self.update_subset(now, node);
+    }
+
+    /// The selection takes a millisecond among thousands of workers, so it is skipped if its inputs are the same.
     pub(crate) fn update_subset(&mut self, now: Timestamp, node: &Node) {
+        let controllers = self.subset.list_controllers(node.members()).into_iter();
+        let candidates = Some(
+            controllers
+                .map(|member| (member.name.clone(), member.address.clone()))
+                .collect(),
+        );
+        if candidates == self.candidates {
+            return;
+        }
+        self.candidates = candidates;
         let subset: BTreeSet<_> = (self.subset.select_controllers(node.members()))
             .iter()
             .map(|member| &member.address)

@@ -63,8 +63,7 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
             .ok()
             .and_then(|mut subset| subset.take())
         {
-            dialer.subset = subset;
-            dialer.update_subset(now, &node);
+            dialer.set_subset(now, subset, &node);
         }
         let mut new_connections = Vec::new();
         while let Some(event) = node.next_event() {
@@ -94,7 +93,7 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
             let load = message.load.get_or_insert_default();
             load.total_cpu_us = Some(cpu_us);
             load.loop_utilization = loop_utilization.map(|share| share as f32);
-            load.external_slot_count = dialer.subset.external_slot_count;
+            load.external_slot_count = dialer.get_subset().external_slot_count;
             if let Some(index) = new_connections
                 .iter()
                 .position(|other| *other == connection)

@@ -10,7 +10,7 @@ pub struct Subset {
     pub key: u64,
     /// The keys of the workers that divide the controllers among themselves. A worker that is not among them serves none.
     pub peer_keys: Vec<u64>,
-    /// The controllers of the running hosts, if the worker's supervisor knows them.
+    /// The controllers to serve, if the worker's supervisor knows them.
     pub controllers: Option<Vec<Member>>,
     /// For `tool`: this worker's share of the external system's concurrency limit, which admission plans for.
     pub external_slot_count: Option<u32>,
@@ -29,16 +29,20 @@ impl Default for Subset {
 }
 
 impl Subset {
-    /// Selects the fewest controllers in each zone such that the workers of one stage and zone cover
-    /// every controller evenly. A controller counts while its host runs or gossip lists it as up, so
-    /// its restart moves no worker. Without the hosts, it counts while `members` lists it.
-    pub(crate) fn select_controllers<'a>(&'a self, members: &'a [Member]) -> Vec<&'a Member> {
-        let listed = (members.iter()).filter(|member| {
-            member.role() == Role::Controller && (self.controllers.is_none() || !member.is_down)
-        });
-        let mut controllers = Vec::from_iter(listed.chain(self.controllers.iter().flatten()));
+    /// Lists the supervisor's controllers, or else those of `members`, by zone and name. Those that
+    /// are down are included, so a failure moves no worker.
+    pub(crate) fn list_controllers<'a>(&'a self, members: &'a [Member]) -> Vec<&'a Member> {
+        let members = self.controllers.as_deref().unwrap_or(members).iter();
+        let mut controllers =
+            Vec::from_iter(members.filter(|member| member.role() == Role::Controller));
         controllers.sort_by_key(|member| (member.zone, &member.name));
-        controllers.dedup_by_key(|member| &member.name);
+        controllers
+    }
+
+    /// Selects the fewest controllers in each zone such that the workers of one stage and zone cover
+    /// every controller evenly.
+    pub(crate) fn select_controllers<'a>(&'a self, members: &'a [Member]) -> Vec<&'a Member> {
+        let controllers = self.list_controllers(members);
         let Some(own_index) = self.peer_keys.iter().position(|key| *key == self.key) else {
             return Vec::new();
         };
@@ -141,24 +145,6 @@ mod tests {
             })
             .count();
         assert!(moved_count <= 20, "{moved_count}");
-    }
-
-    #[test]
-    fn controller_is_served_while_its_host_runs_or_gossip_lists_it_as_up() {
-        let mut members = build_controllers(4, 1);
-        let subset = Subset {
-            controllers: Some(members[..2].to_vec()),
-            ..Subset::default()
-        };
-        (members[1].is_down, members[3].is_down) = (true, true);
-        let mut names = Vec::from_iter(
-            subset
-                .select_controllers(&members[1..])
-                .into_iter()
-                .map(|member| member.name.as_str()),
-        );
-        names.sort_unstable();
-        assert_eq!(names, ["controller-0", "controller-1", "controller-2"]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Access to the cluster under test: its entry points, call logs and ledger.
 
 use std::net::ToSocketAddrs;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -8,7 +9,7 @@ use kiln_archive::Archive;
 use kiln_check::{ClusterChecker, Findings, ScanSettings};
 use kiln_claims::ClaimsClient;
 use kiln_claims::api::{LedgerEntry, LedgerFilter};
-use kiln_cluster::{Cluster, NodeKind, Port};
+use kiln_cluster::{Cluster, NodeKind, NodeSpec, Port};
 use kiln_log::LogReader;
 use kiln_protocol::node::Role;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use crate::transport::{Endpoints, GatewayAddress, TwilioAccount, select_gateways
 
 /// Time that the platform has to finish its calls after the last hang-up.
 pub(crate) const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
+const GATEWAY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(60);
 const LEDGER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -54,7 +56,10 @@ pub fn find_endpoints(
     transport: TransportKind,
     shard: Shard,
 ) -> Result<Endpoints> {
-    let gateways = select_gateways(&list_gateways(cluster, transport)?, shard);
+    let gateways = match cluster.config.settings.pools.is_empty() {
+        true => select_gateways(&list_gateways(cluster, transport)?, shard),
+        false => follow_gateways(cluster, transport)?,
+    };
     Ok(match transport {
         TransportKind::Ingest => Endpoints::Ingest(cluster.access.clone()),
         TransportKind::Sip => Endpoints::Sip(gateways),
@@ -62,18 +67,51 @@ pub fn find_endpoints(
     })
 }
 
+/// Returns the ready gateways. While one of them is in use, a thread follows the cluster's list, as a dispatcher does.
+fn follow_gateways(cluster: &Cluster, transport: TransportKind) -> Result<Vec<GatewayAddress>> {
+    let mut config = cluster.config.clone();
+    let gateways = list_gateways(cluster, transport)?;
+    let publication = Arc::new(Mutex::new(Arc::from(resolve_gateways(
+        &config.topology.list_ready_gateways(),
+        transport,
+    )?)));
+    for gateway in &gateways {
+        gateway
+            .link
+            .publication
+            .get_or_init(|| Arc::clone(&publication));
+    }
+    std::thread::spawn(move || {
+        while Arc::strong_count(&publication) > 1 {
+            let result = (config.refresh_hosts())
+                .and_then(|()| resolve_gateways(&config.topology.list_ready_gateways(), transport));
+            match result {
+                Ok(gateways) => {
+                    *publication.lock().unwrap_or_else(PoisonError::into_inner) = gateways.into()
+                }
+                Err(error) => eprintln!("Keeping the last list of gateways: {error:#}"),
+            }
+            std::thread::sleep(GATEWAY_POLL_INTERVAL);
+        }
+    });
+    Ok(gateways)
+}
+
 /// Lists the listener of every gateway for `transport`.
 pub(crate) fn list_gateways(
     cluster: &Cluster,
     transport: TransportKind,
 ) -> Result<Vec<GatewayAddress>> {
+    resolve_gateways(&cluster.nodes, transport)
+}
+
+fn resolve_gateways(nodes: &[NodeSpec], transport: TransportKind) -> Result<Vec<GatewayAddress>> {
     let port = match transport {
         TransportKind::Ingest => return Ok(Vec::new()),
         TransportKind::Sip => Port::Sip,
         TransportKind::Twilio => Port::Twilio,
     };
-    let gateways = cluster
-        .nodes
+    let gateways = nodes
         .iter()
         .filter(|node| node.kind == NodeKind::Gateway)
         .map(|node| {

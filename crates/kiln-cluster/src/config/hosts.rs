@@ -37,7 +37,7 @@ impl ClusterConfig {
         self.get_data_path(&format!("run/{name}.ready"))
     }
 
-    /// Returns the directory of the id and the assigned log replicas of `host`.
+    /// Returns the directory of the id of `host`.
     pub fn get_host_directory(&self, host: &str) -> PathBuf {
         self.get_data_path(&format!("host-{host}"))
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use kiln_archive::Archive;
 use kiln_net::{ClusterAccess, Event, Node, NodeOptions, read_clock};
-use kiln_protocol::node::Service;
+use kiln_protocol::node::{Member, Service};
 use kiln_protocol::{ConnectionId, Message, Timestamp, ZONE_COUNT};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -47,6 +47,22 @@ const HUB_TIMEOUT: Duration = Duration::from_secs(1);
 /// This host's membership of the cluster. It is kept on threads of its own, until every clone is dropped.
 #[derive(Clone)]
 pub struct Membership(Arc<Mutex<State>>);
+
+/// What [`Membership::save_hosts`] last wrote.
+#[derive(Default)]
+pub struct SavedHosts {
+    bytes: Vec<u8>,
+    worker_inputs: (Vec<HostRecord>, Vec<Member>),
+}
+
+/// The nodes that a change of the hosts concerns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Readers {
+    None,
+    Members,
+    MembersAndWorkers,
+}
 
 struct State {
     view: View,
@@ -164,9 +180,9 @@ impl Membership {
         config
     }
 
-    /// Writes the file that this host's nodes read, unless it would equal `saved`. Returns whether it has changed.
-    pub fn save_hosts(&self, saved: &mut Vec<u8>) -> Result<bool> {
-        let (name, mut hosts) = (self.get_record().name, self.list_hosts());
+    /// Writes the file that this host's nodes read, unless it would equal `saved`. Returns which of them must read it.
+    pub fn save_hosts(&self, saved: &mut SavedHosts) -> Result<Readers> {
+        let (HostRecord { name, zone, .. }, mut hosts) = (self.get_record(), self.list_hosts());
         // Nodes are not woken for what they do not use.
         for host in &mut hosts {
             (host.version, host.reserved_slot_count, host.ready_gateways) = Default::default();
@@ -176,11 +192,12 @@ impl Membership {
                     .map(|count| count.min(host.count_tool_workers()));
             }
         }
-        let bytes = HostList { hosts }.encode_to_vec();
-        if bytes == *saved {
-            return Ok(false);
+        let list = HostList { hosts };
+        let bytes = list.encode_to_vec();
+        if bytes == saved.bytes {
+            return Ok(Readers::None);
         }
-        let config = self.lock_state().config.clone();
+        let mut config = self.lock_state().config.clone();
         for path in [
             config.get_hosts_path(&name),
             config.get_host_directory(&name).join(LAST_HOSTS_FILE),
@@ -188,8 +205,32 @@ impl Membership {
             replace_file(&path, &bytes)
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        *saved = bytes;
-        Ok(true)
+        config.set_hosts(&list.hosts);
+        // A host may have hundreds of workers. Another zone's workers concern them only if they
+        // share a named agent's endpoint.
+        let has_agents = !config.settings.agents.is_empty();
+        let worker_hosts = (list.hosts.into_iter())
+            .filter(|host| (host.zone == zone || has_agents) && !host.worker_counts.is_empty())
+            .map(|host| HostRecord {
+                assigned_replicas: BTreeMap::new(),
+                ..host
+            });
+        let worker_inputs = (
+            worker_hosts.collect(),
+            config.topology.list_served_controllers(),
+        );
+        let previous = std::mem::replace(
+            saved,
+            SavedHosts {
+                bytes,
+                worker_inputs,
+            },
+        );
+        Ok(if previous.worker_inputs == saved.worker_inputs {
+            Readers::Members
+        } else {
+            Readers::MembersAndWorkers
+        })
     }
 
     /// Returns the gauges that an autoscaler reads.
@@ -459,7 +500,7 @@ fn load_host_id(directory: &Path) -> Result<u64> {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
         Err(error) => return Err(error.into()),
     }
-    let id: u64 = rand::random();
+    let id = rand::random_range(1..=u64::MAX);
     std::fs::create_dir_all(directory)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     writeln!(file, "{id:016x}")?;

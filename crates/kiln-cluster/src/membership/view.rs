@@ -33,6 +33,8 @@ const HUB_COUNT: usize = 3;
 /// A host that is not in the file is forgotten this long after it has failed, or after it has left.
 pub(super) const DOWN_RETENTION: Duration = Duration::from_secs(300);
 const LEFT_RETENTION: Duration = Duration::from_secs(60);
+/// A failed host's controllers keep their workers for this long, so that a failure moves no worker.
+const CONTROLLER_RETENTION: Duration = Duration::from_secs(60);
 
 /// The connections of a supervisor.
 pub(super) trait Network {
@@ -151,8 +153,13 @@ impl View {
 
     /// Lists every host, this one included, with the state [`HostState::Down`] for those that have failed.
     pub fn list_records(&self, now: Timestamp) -> Vec<HostRecord> {
-        let others = (self.entries.values())
-            .map(|entry| mark_if_down(&entry.record, entry.is_reachable(now)));
+        let others = (self.entries.values()).map(|entry| {
+            let mut record = mark_if_down(&entry.record, entry.is_reachable(now));
+            if entry.get_downtime(now) >= CONTROLLER_RETENTION {
+                record.controller_count = 0;
+            }
+            record
+        });
         others.chain([self.own.clone()]).collect()
     }
 

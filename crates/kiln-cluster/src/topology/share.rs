@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Host, NodeKind, NodeSpec, Presence, Topology};
 use crate::ClusterConfig;
-use crate::membership::HostState;
+use crate::membership::{HostRecord, HostState};
 
 pub(crate) const TOOL: NodeKind = NodeKind::Worker { stage: Stage::Tool };
 
@@ -29,7 +29,7 @@ pub struct WorkerShare {
     /// The keys of the workers that divide the controllers among themselves: those of its stage in its zone.
     /// A `tool` worker without a slot is not among them.
     pub peer_keys: Vec<u64>,
-    /// The controllers of the running hosts, or `None` if this process does not follow membership.
+    /// The controllers to serve, or `None` if this process does not follow membership.
     pub controllers: Option<Vec<Member>>,
     /// For `tool`: its part of the claims system's concurrency limit.
     pub slot_count: Option<u32>,
@@ -40,6 +40,24 @@ impl Topology {
     pub fn count_nodes(&self, kind: NodeKind, zone: Option<u32>) -> u32 {
         let hosts = (self.hosts.iter()).filter(|host| zone.is_none_or(|zone| host.zone == zone));
         hosts.map(|host| host.count_nodes(kind)).sum()
+    }
+
+    /// Lists the controllers that each host announces or, until it does, that the file gives it.
+    pub fn list_served_controllers(&self) -> Vec<Member> {
+        let hosts = (self.hosts.iter()).filter(|host| host.get_state() != Some(HostState::Left));
+        let topology = Self {
+            hosts: hosts
+                .map(|host| {
+                    host.get_record()
+                        .map_or_else(|| host.clone(), HostRecord::to_host)
+                })
+                .collect(),
+            advertise: self.advertise.clone(),
+        };
+        let controllers = topology.iter_selected_nodes(|kind| kind == NodeKind::Controller);
+        controllers
+            .map(|node| topology.build_member(&node))
+            .collect()
     }
 
     fn index_hosts(&self) -> BTreeMap<&str, &Host> {
@@ -164,18 +182,16 @@ impl ClusterConfig {
                     || (state == Some(HostState::Joining) && state == get_state(node)))
         };
         let peers = self.topology.iter_selected_nodes(|kind| kind == node.kind);
-        let controllers = (self
-            .topology
-            .iter_selected_nodes(|kind| kind == NodeKind::Controller))
-        .filter(|controller| get_state(controller).is_some_and(HostState::is_running))
-        .map(|controller| self.topology.build_member(&controller));
         WorkerShare {
             key: compute_key(node),
             peer_keys: peers
                 .filter(is_peer)
                 .map(|peer| compute_key(&peer))
                 .collect(),
-            controllers: self.file_topology.is_some().then(|| controllers.collect()),
+            controllers: self
+                .file_topology
+                .is_some()
+                .then(|| self.topology.list_served_controllers()),
             slot_count: count_slots(node),
         }
     }

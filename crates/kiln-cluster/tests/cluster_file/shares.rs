@@ -69,7 +69,7 @@ fn others_count_a_worker_only_while_its_host_is_up_and_it_has_a_slot() {
     let compute_share = |name| config.compute_worker_share(&find_node(&config, name));
     let share = compute_share("tts-up-0");
     assert_eq!(share.peer_keys, [share.key]);
-    assert_eq!(share.controllers.unwrap().len(), 6);
+    assert_eq!(share.controllers.unwrap().len(), 8);
     for name in ["tts-joining-0", "tts-leaving-0"] {
         let other = compute_share(name);
         assert_eq!(other.peer_keys, [other.key, share.key]);

@@ -1,13 +1,15 @@
 //! The supervisor of one host: it joins the cluster, runs the host's nodes, and leaves on SIGTERM.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use kiln_cluster::{
     ClusterConfig, HostOptions, HostState, Membership, NodeKind, NodeLoad, NodeSpec, Port,
-    PortReservation, Supervisor,
+    PortReservation, Readers, SavedHosts, Supervisor, Topology,
 };
+use kiln_log::{GroupKeeper, LogHost};
 use kiln_protocol::node::Role;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -33,7 +35,11 @@ struct HostSupervisor<'a> {
     supervisor: &'a Supervisor,
     /// The cluster file as it was last applied.
     config: ClusterConfig,
-    saved_hosts: Vec<u8>,
+    /// The controllers that it gives this host.
+    controller_count: u32,
+    saved_hosts: SavedHosts,
+    /// Present on a pool's host with log replicas.
+    keeper: Option<GroupKeeper>,
 }
 
 pub(super) fn supervise_host(
@@ -63,24 +69,23 @@ pub(super) fn supervise_host(
         .spawn(move || observe_nodes(&observed_membership, &host.name))?;
 
     let mut host = HostSupervisor {
+        keeper: None,
+        controller_count: 0,
         name,
         options,
         membership: &membership,
         supervisor: &supervisor,
         config,
-        saved_hosts: Vec::new(),
+        saved_hosts: SavedHosts::default(),
     };
-    for node in host.list_nodes() {
+    for node in host.list_nodes(false) {
         let _ = std::fs::remove_file(host.config.get_ready_path(&node.name));
     }
     host.start_nodes()?;
     supervisor.resume_removed_replicas(Some(name))?;
     std::thread::scope(|scope| {
-        let mut drain = None;
-        while !drain
-            .as_ref()
-            .is_some_and(std::thread::ScopedJoinHandle::is_finished)
-        {
+        let mut drain: Option<(ScopedJoinHandle<()>, Instant)> = None;
+        loop {
             for signal in signals.pending() {
                 match signal {
                     // The nodes receive SIGKILL when their supervisor exits.
@@ -89,12 +94,33 @@ pub(super) fn supervise_host(
                     SIGHUP => host
                         .reload()
                         .unwrap_or_else(|error| tracing::error!("cannot reload: {error:#}")),
-                    _ => drain = Some(scope.spawn(|| drain_host(&membership, &supervisor))),
+                    _ => {
+                        drain = Some((
+                            scope.spawn(|| drain_host(&membership, &supervisor)),
+                            Instant::now() + host.get_leave_timeout(),
+                        ))
+                    }
                 }
             }
             host.update_state();
-            host.notify_nodes()
-                .unwrap_or_else(|error| tracing::error!("{error:#}"));
+            let has_replicas = host.update_replicas(drain.as_ref().map(|drain| drain.1));
+            match host.notify_nodes() {
+                Ok(()) => supervisor.set_assigned_replicas(host.list_nodes(true)),
+                Err(error) => tracing::error!("{error:#}"),
+            }
+            if let Some((thread, deadline)) = &drain
+                && thread.is_finished()
+            {
+                if !has_replicas {
+                    break;
+                }
+                if Instant::now() >= *deadline {
+                    tracing::warn!(
+                        "`leave_timeout_s` has passed, but log groups still need this host; keep its disk, and start it again"
+                    );
+                    break;
+                }
+            }
             std::thread::sleep(POLL_INTERVAL);
         }
     });
@@ -105,20 +131,64 @@ pub(super) fn supervise_host(
 }
 
 impl HostSupervisor<'_> {
-    fn list_nodes(&self) -> Vec<NodeSpec> {
-        let topology = self.membership.get_config().topology;
-        topology
+    /// Lists the host's assigned log replicas, or its other nodes.
+    fn list_nodes(&self, is_assigned: bool) -> Vec<NodeSpec> {
+        let topology = Topology {
+            hosts: vec![self.membership.get_record().to_host()],
+            ..Topology::default()
+        };
+        (topology
             .iter_nodes()
-            .filter(|node| node.host == self.name)
-            .collect()
+            .filter(|node| node.is_assigned == is_assigned))
+        .collect()
     }
 
     fn start_nodes(&mut self) -> Result<()> {
         self.notify_nodes()?;
-        let mut nodes = self.list_nodes();
-        nodes.retain(|node| !node.is_assigned);
-        self.supervisor.set_nodes(&self.config, nodes);
+        self.supervisor
+            .set_nodes(&self.config, self.list_nodes(false));
+        let record = self.membership.get_record();
+        self.controller_count = record.controller_count;
+        if record.log_replica_count > 0 && self.keeper.is_none() {
+            let directory = crate::nodes::log::get_pool_directory(&self.config, self.name);
+            std::fs::create_dir_all(&directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
+            let archive = self.config.load_archive_settings()?;
+            self.keeper = Some(GroupKeeper::spawn(
+                &archive,
+                &directory,
+                record.id,
+                record.zone,
+            )?);
+        }
         Ok(())
+    }
+
+    fn get_leave_timeout(&self) -> Duration {
+        let pool =
+            (self.options.pool.as_ref()).and_then(|name| self.config.settings.pools.get(name));
+        Duration::from_secs(pool.map_or(0, |pool| pool.leave_timeout_s).into())
+    }
+
+    /// Announces the log replicas that the host must run. Returns whether a log group needs it.
+    fn update_replicas(&self, deadline: Option<Instant>) -> bool {
+        let Some(keeper) = &self.keeper else {
+            return false;
+        };
+        let hosts = (self.membership.list_hosts().into_iter())
+            .filter(|record| record.log_replica_count > 0 && record.state().is_running())
+            .map(|record| LogHost {
+                id: record.id,
+                zone: record.zone,
+                is_leaving: record.state() == HostState::Leaving,
+                replica_count: record.log_replica_count as u16,
+            });
+        let assignment = keeper.update(hosts.collect(), deadline);
+        let replicas = (assignment.replicas.iter())
+            .map(|replica| (replica.index.into(), replica.group.into()));
+        self.membership
+            .update_record(|record| record.assigned_replicas = replicas.collect());
+        !assignment.has_left
     }
 
     /// `kiln cluster reload` checks the roles' settings, because it may be a newer binary.
@@ -131,6 +201,10 @@ impl HostSupervisor<'_> {
             (None, None) => self.membership.get_record().without_nodes(),
             _ => config.build_host_record(self.name, self.options)?,
         };
+        ensure!(
+            self.keeper.is_none() || record.log_replica_count > 0,
+            "`log_replicas`: a host gives up its log replicas only by leaving"
+        );
         self.membership.reload(&config, record)?;
         self.config = config;
         self.notify_nodes()?;
@@ -139,15 +213,31 @@ impl HostSupervisor<'_> {
     }
 
     fn notify_nodes(&mut self) -> Result<()> {
-        if self.membership.save_hosts(&mut self.saved_hosts)? {
-            self.supervisor
-                .signal_nodes(&self.supervisor.list_names(|_| true), Signal::URG);
-        }
+        let readers = self.membership.save_hosts(&mut self.saved_hosts)?;
+        let names = self.supervisor.list_names(|node| match node.kind {
+            NodeKind::Worker { .. } => readers == Readers::MembersAndWorkers,
+            kind => kind.is_member() && readers != Readers::None,
+        });
+        self.supervisor.signal_nodes(&names, Signal::URG);
         Ok(())
     }
 
     /// The host is up once its workers can serve the controllers that the other workers will leave to them.
+    /// A controller that a reload has removed is announced until it has drained.
     fn update_state(&self) {
+        let nodes = self.supervisor.list_running_nodes().into_iter();
+        let running_count = (nodes
+            .filter(|(node, _)| node.kind == NodeKind::Controller)
+            .map(|(node, _)| node.index + 1))
+        .max();
+        self.membership.update_record(|record| {
+            let configured_count = if record.state() == HostState::Leaving {
+                0
+            } else {
+                self.controller_count
+            };
+            record.controller_count = running_count.unwrap_or(0).max(configured_count);
+        });
         let are_workers_ready = || {
             let names = self
                 .supervisor
@@ -168,13 +258,7 @@ fn drain_host(membership: &Membership, supervisor: &Supervisor) {
     membership.update_record(|record| record.set_state(HostState::Leaving));
     std::thread::sleep(ANNOUNCEMENT_DELAY);
     supervisor.drain_nodes(|node| node.kind >= NodeKind::Controller, DRAIN_TIMEOUT);
-    membership.update_record(|record| {
-        (
-            record.gateway_count,
-            record.controller_count,
-            record.has_console,
-        ) = (0, 0, false)
-    });
+    membership.update_record(|record| (record.gateway_count, record.has_console) = (0, false));
     supervisor.drain_nodes(|node| node.kind.role() == Role::Worker, DRAIN_TIMEOUT);
     membership.update_record(|record| record.worker_counts.clear());
 }

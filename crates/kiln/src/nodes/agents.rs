@@ -1,5 +1,6 @@
 //! The workers of named agents: `kiln serve-agent`, and the cluster file's language-model agents.
 
+use std::sync::PoisonError;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
@@ -121,7 +122,14 @@ fn spawn_worker(
         capacity.release_limited_slots();
     }
     let (shared_capacity, parent_spec) = (capacity.clone(), parent.spec.clone());
+    let new_subset = settings.new_subset.clone();
     let node = NodeContext { config, spec }.start_node_with_reload(move |context| {
+        let subset = kiln_worker::Subset {
+            controllers: (context.config.hosts_path.is_some())
+                .then(|| context.config.topology.list_served_controllers()),
+            ..Default::default()
+        };
+        *new_subset.lock().unwrap_or_else(PoisonError::into_inner) = Some(subset);
         if let Some(capacity) = &shared_capacity {
             capacity.set_share(compute_endpoint_share(&context.config, &parent_spec));
         }

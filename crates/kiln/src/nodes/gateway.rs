@@ -20,6 +20,14 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
     load_apology(&settings)?;
     check_models(context, &settings)?;
+    let has_gateway_pool = (context.config.settings.pools.values()).any(|pool| pool.gateways > 0);
+    ensure!(
+        !has_gateway_pool
+            || !settings.twilio.redundant_stream
+            || settings.twilio.stream_url.is_some(),
+        "{}: `gateway.twilio.stream_url`: required for `redundant_stream` with a pool of gateways",
+        context.config.path.display()
+    );
     // SIP is left out, because its default `public_ip` needs the host's name to resolve.
     let listeners = Listeners {
         twilio: (settings.twilio.auth_token_file.is_some())

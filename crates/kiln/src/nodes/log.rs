@@ -1,8 +1,24 @@
 //! `kiln log`.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result};
+use kiln_cluster::{ClusterConfig, Host, NodeKind};
 
 use super::NodeContext;
+
+/// The replicas of a machine share this directory, so each gets a subdirectory.
+fn get_store_directory(config: &ClusterConfig) -> PathBuf {
+    match (config.settings.log.get("store")).and_then(|store| store.get("directory")?.as_str()) {
+        Some(directory) => config.resolve_path(directory.as_ref()),
+        None => config.get_data_path(""),
+    }
+}
+
+/// Returns the directory of the replicas that are assigned to the pool's host `name`.
+pub(crate) fn get_pool_directory(config: &ClusterConfig, name: &str) -> PathBuf {
+    get_store_directory(config).join(format!("host-{name}"))
+}
 
 fn load_settings(context: &NodeContext) -> Result<kiln_log::Settings> {
     let config = &context.config;
@@ -10,13 +26,13 @@ fn load_settings(context: &NodeContext) -> Result<kiln_log::Settings> {
     settings
         .validate()
         .with_context(|| format!("{}: section `log`", config.path.display()))?;
-    // A configured directory is shared by the replicas of a host, so each gets a subdirectory.
-    let store_section = config.settings.log.get("store");
-    settings.store.directory = match store_section.and_then(|store| store.get("directory")) {
-        Some(_) => config
-            .resolve_path(&settings.store.directory)
-            .join(&context.spec.name),
-        None => context.get_data_directory(),
+    let host = config.topology.find_host(&context.spec.host);
+    settings.store.directory = match (context.spec.kind, host.and_then(Host::get_pool_record)) {
+        (NodeKind::Log { group }, Some(record)) => {
+            settings.host_id = Some(record.id);
+            kiln_log::get_replica_directory(&get_pool_directory(config, &record.name), group)
+        }
+        _ => get_store_directory(config).join(&context.spec.name),
     };
     settings.replica.rated_call_count = context.compute_share().rated_call_count;
     Ok(settings)

@@ -110,10 +110,15 @@ impl NodeContext {
             .kind
             .is_member()
             .then(|| self.spec.get_listen_address(Port::Main));
+        let mut cluster = self.config.load_access()?;
+        if listen.is_none() && self.config.hosts_path.is_some() {
+            // The supervisor names the controllers, so the worker follows no member's list.
+            cluster.seeds.clear();
+        }
         let mut node = Node::start(NodeOptions {
             member: self.config.topology.build_member(&self.spec),
             listen,
-            cluster: self.config.load_access()?,
+            cluster,
         })?;
         node.register_drain_signals()?;
         if self.config.is_superseded {

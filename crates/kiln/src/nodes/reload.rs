@@ -35,8 +35,10 @@ pub(super) fn watch_reloads(
             context.config.refresh_hosts()?;
         }
         apply(&context)?;
-        if has_hosts {
+        if has_hosts && is_member {
             node.set_seeds(context.config.topology.list_seeds());
+        } else {
+            node.wake();
         }
         if has_new_file && is_member {
             node.set_config_digest(ClusterConfig::load_unchecked(&path)?.compute_file_digest()?);

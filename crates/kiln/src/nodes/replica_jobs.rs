@@ -58,6 +58,7 @@ pub(super) fn spawn_jobs(NodeContext { config, spec }: &NodeContext) -> Result<(
 /// After a drain, keeps a restore from reviving a replica that the cluster file no longer has.
 pub(super) fn record_removal(NodeContext { config, spec }: &NodeContext) -> Result<()> {
     if let NodeKind::Log { group } = spec.kind
+        && !spec.is_assigned
         && let Ok(current) = ClusterConfig::load_unchecked(config.find_current_path())
         && current
             .topology
@@ -112,14 +113,15 @@ fn spawn_retention_job(
 
 /// The probe returns whether there is no console, or none has listened for [`CONSOLE_TIMEOUT`].
 fn create_console_probe(config: &ClusterConfig) -> impl FnMut() -> bool + use<> {
-    let consoles = Vec::from_iter(
-        config
-            .topology
-            .iter_nodes()
-            .filter(|node| node.kind == NodeKind::Console),
-    );
-    let mut seen_at = Instant::now();
+    let (mut config, mut seen_at) = (config.clone(), Instant::now());
     move || {
+        // After a failure, the hosts are those of the last success.
+        let _ = config.refresh_hosts();
+        let consoles = Vec::from_iter(
+            config
+                .topology
+                .iter_selected_nodes(|kind| kind == NodeKind::Console),
+        );
         let status = ClusterStatus::default();
         if consoles
             .iter()

@@ -215,7 +215,6 @@ fn controllers_keep_every_stage_when_declared_hosts_stop_or_fail() {
 }
 
 #[test]
-#[ignore = "needs the log groups of pools"]
 fn pool_grows_and_replaces_its_first_hosts_without_a_restart() {
     let mut hosts = Hosts::start_pool_cluster("");
     hosts.start_pool_hosts(0..3);

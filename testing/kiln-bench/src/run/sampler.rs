@@ -24,7 +24,7 @@ struct ProcessTotals {
 
 pub(super) struct Sampler<'a> {
     /// `None` if another machine's generator samples the cluster.
-    cluster: Option<&'a Cluster>,
+    cluster: Option<Cluster>,
     local_cluster: Option<&'a LocalCluster>,
     status: Option<ClusterStatus>,
     totals: ProcessTotals,
@@ -38,7 +38,7 @@ pub(super) struct Sampler<'a> {
 impl<'a> Sampler<'a> {
     pub fn new(cluster: Option<&'a Cluster>, local_cluster: Option<&'a LocalCluster>) -> Self {
         Self {
-            cluster,
+            cluster: cluster.cloned(),
             local_cluster,
             status: None,
             totals: ProcessTotals::default(),
@@ -49,7 +49,17 @@ impl<'a> Sampler<'a> {
     }
 
     pub fn sample_status(&mut self) -> Result<()> {
-        self.status = self.cluster.map(Cluster::fetch_status).transpose()?;
+        if let Some(cluster) =
+            (self.cluster.as_mut()).filter(|cluster| !cluster.config.settings.pools.is_empty())
+            && let Ok(current) = cluster.to_refreshed()
+        {
+            *cluster = current;
+        }
+        self.status = self
+            .cluster
+            .as_ref()
+            .map(Cluster::fetch_status)
+            .transpose()?;
         if let Some(status) = &self.status {
             self.totals
                 .members

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use kiln_protocol::{Timestamp, ZONE_COUNT};
@@ -32,7 +32,12 @@ pub struct CarrierLink {
     is_receiving_blocked: AtomicBool,
     /// A TCP proxy that delays the media streams of the gateway.
     pub(crate) stream_proxy: OnceLock<SocketAddr>,
+    /// The list from which the carrier learned of the gateway, if that changes.
+    pub(crate) publication: OnceLock<Arc<PublishedGateways>>,
 }
+
+/// The gateways that a cluster with pools publishes as ready.
+pub(crate) type PublishedGateways = Mutex<Arc<[GatewayAddress]>>;
 
 impl CarrierLink {
     /// Blocks or unblocks what the carrier sends to the gateway, and what it receives from it.
@@ -76,6 +81,7 @@ pub(crate) fn select_gateways(gateways: &[GatewayAddress], shard: Shard) -> Vec<
 
 struct Gateway {
     listener: GatewayAddress,
+    is_published: bool,
     avoid_until: Timestamp,
     /// The value of `choice_count` when the gateway was last chosen.
     last_choice: u64,
@@ -84,6 +90,19 @@ struct Gateway {
 pub(super) struct Balancer {
     gateways: Vec<Gateway>,
     choice_count: u64,
+    /// The list to follow, and its version that `gateways` reflects.
+    publication: Option<(Arc<PublishedGateways>, Arc<[GatewayAddress]>)>,
+}
+
+impl Gateway {
+    fn new(listener: &GatewayAddress) -> Self {
+        Self {
+            listener: listener.clone(),
+            is_published: true,
+            avoid_until: Timestamp::ZERO,
+            last_choice: 0,
+        }
+    }
 }
 
 impl Balancer {
@@ -92,15 +111,30 @@ impl Balancer {
             !listeners.is_empty(),
             "the cluster has no gateway that listens for this transport"
         );
-        let gateways = listeners.iter().map(|listener| Gateway {
-            listener: listener.clone(),
-            avoid_until: Timestamp::ZERO,
-            last_choice: 0,
-        });
         Ok(Self {
-            gateways: gateways.collect(),
+            gateways: listeners.iter().map(Gateway::new).collect(),
             choice_count: 0,
+            publication: (listeners[0].link.publication.get())
+                .map(|list| (Arc::clone(list), Arc::default())),
         })
+    }
+
+    /// Appends new gateways, so that an index stays valid.
+    fn follow_publication(&mut self) {
+        let Some((publication, applied)) = &mut self.publication else {
+            return;
+        };
+        let current = Arc::clone(&publication.lock().unwrap_or_else(PoisonError::into_inner));
+        if Arc::ptr_eq(&std::mem::replace(applied, Arc::clone(&current)), &current) {
+            return;
+        }
+        (self.gateways.iter_mut()).for_each(|gateway| gateway.is_published = false);
+        for listener in current.iter() {
+            match self.find_gateway(listener.address) {
+                Some(index) => self.gateways[index].is_published = true,
+                None => self.gateways.push(Gateway::new(listener)),
+            }
+        }
     }
 
     /// Returns the index of the least recently chosen healthy gateway, in `zone` if there is one.
@@ -112,8 +146,10 @@ impl Balancer {
 
     /// Like [`Self::choose_gateway`], for any set of preferred zones.
     pub fn choose_by_zone(&mut self, now: Timestamp, is_preferred: impl Fn(u32) -> bool) -> usize {
+        self.follow_publication();
         let get_rank = |gateway: &Gateway| {
             (
+                !gateway.is_published,
                 gateway.avoid_until > now,
                 !is_preferred(gateway.listener.zone),
                 gateway.last_choice,

@@ -89,8 +89,10 @@ impl Recordings {
     }
 
     pub fn handle_probe_response(&mut self, source: SocketAddr, network: &Network) {
-        if let Some(index) = network.balancer.find_gateway(source) {
-            self.unanswered_counts[index] = 0;
+        if let Some(count) = (network.balancer.find_gateway(source))
+            .and_then(|index| self.unanswered_counts.get_mut(index))
+        {
+            *count = 0;
         }
     }
 
@@ -142,6 +144,7 @@ impl Recordings {
     }
 
     pub fn check_timeouts(&mut self, now: Timestamp, network: &mut Network) {
+        (self.unanswered_counts).resize(network.balancer.count_gateways(), 0);
         if now >= self.next_probe_at {
             self.next_probe_at = now + REQUEST_INTERVAL;
             self.send_probes(now, network);

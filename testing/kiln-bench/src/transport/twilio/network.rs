@@ -40,7 +40,7 @@ impl Network {
             webhook: WebhookClient::new(account)?,
             balancer: Balancer::new(gateways)?,
             events: EventQueue::default(),
-            liveness: vec![Liveness::default(); gateways.len()],
+            liveness: Vec::new(),
             partitioned_streams: Vec::new(),
         })
     }
@@ -53,9 +53,14 @@ impl Network {
         self.balancer.get_link(gateway_index).can_receive()
     }
 
+    fn get_liveness(&mut self, gateway_index: usize) -> &mut Liveness {
+        (self.liveness).resize(self.balancer.count_gateways(), Liveness::default());
+        &mut self.liveness[gateway_index]
+    }
+
     /// Returns whether the gateway is due a ping, which the caller must then send.
     pub fn take_ping(&mut self, gateway_index: usize, now: Timestamp) -> bool {
-        let liveness = &mut self.liveness[gateway_index];
+        let liveness = self.get_liveness(gateway_index);
         let is_due = now - liveness.last_ping >= SCAN_INTERVAL;
         if is_due {
             liveness.last_ping = now;
@@ -65,7 +70,7 @@ impl Network {
     }
 
     pub fn note_input(&mut self, gateway_index: usize) {
-        self.liveness[gateway_index].unanswered_since = None;
+        self.get_liveness(gateway_index).unanswered_since = None;
     }
 
     pub fn discard_stream(&mut self, gateway_index: usize, stream: MediaStream) {
