@@ -814,9 +814,11 @@ impl Merger {
             input.start.1 = input.start.1.min(anchor.index);
             // The skipped frames were compared with all that the log has there, so they are new.
             let first_index = input.cursor.max(self.first_restored_index);
-            if *skipped_indexes.start() >= first_index {
-                input.alignment = Alignment::Aligned;
-            }
+            input.alignment = match *skipped_indexes.start() >= first_index {
+                true => Alignment::Aligned,
+                // The match disproves a mismatch, which would discard them all.
+                false => Alignment::Unknown,
+            };
         }
         let position = match skipped_count {
             0 => anchor.index,

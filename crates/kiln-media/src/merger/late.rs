@@ -186,7 +186,8 @@ impl Merger {
             self.has_unlogged_loss |= !was_continuous && self.is_continuous(&self.inputs[index]);
         }
         let frame_count = self.inputs[index].pending.len();
-        let has_mismatch =
+        // Fillers show nothing about the samples of a copy.
+        let has_mismatch = self.inputs[index].find_content_arrival().is_some() &&
             self.has_audio_since_start(index) && !self.is_at_hole(&self.inputs[index], frame_count);
         self.log_late_frames(index, frame_count, effects);
         let input = &mut self.inputs[index];

@@ -1240,6 +1240,26 @@ fn live_audio_of_a_copy_that_never_matched_is_late_where_it_arrived() {
 }
 
 #[test]
+fn copy_that_began_without_audio_keeps_its_backlog_of_a_gap() {
+    for (first_frames, backlog_length) in [("...", 60), ("...", 120), ("qrs", 60)] {
+        let mut harness = Harness::new(false);
+        harness.deliver(0, &"a".repeat(60));
+        harness.add_source(COPY);
+        harness.deliver(COPY, first_frames);
+        harness.deliver_in_real_time(0, &"b".repeat(50));
+        harness.merger.set_delivering(COPY, false);
+        harness.replace_owner();
+        harness.wait(1000);
+        harness.deliver(SUCCESSOR, "xyz");
+        harness.wait(1000);
+        harness.merger.set_delivering(COPY, true);
+        let backlog = "m".repeat(backlog_length);
+        harness.deliver(COPY, &format!("{backlog}xyz"));
+        assert_eq!(harness.late, [(110, backlog)], "{first_frames}");
+    }
+}
+
+#[test]
 fn late_audio_that_runs_into_a_match_directly_precedes_it() {
     for (text, expected_late) in [("...fgh", "fg"), ("...e_gh", "eg")] {
         let mut harness = Harness::new(true);
