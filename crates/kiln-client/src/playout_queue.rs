@@ -54,6 +54,12 @@ impl PlayoutQueue {
         self.due_at
     }
 
+    /// Makes the next frame due no earlier than `time`.
+    #[inline]
+    pub(crate) fn defer_playout(&mut self, time: Timestamp) {
+        self.due_at = self.due_at.max(time);
+    }
+
     /// Returns when the last frame played.
     pub fn get_played_time(&self) -> Timestamp {
         self.played_at

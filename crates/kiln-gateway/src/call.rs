@@ -215,7 +215,11 @@ impl Call {
             // The next stream repeats the last 500 ms, which include this frame.
             ClientEvent::AgentFrame { .. } if !self.can_play() => self.update_playout(context),
             ClientEvent::AgentFrame { audio, .. } => {
-                self.media.play_frame(now, &audio, &mut context.outbox)
+                self.media.play_frame(now, &audio, &mut context.outbox);
+                if let Media::Rtp(session, _) = &self.media {
+                    (context.driver.client)
+                        .defer_playout(self.handle, session.get_last_frame_time());
+                }
             }
             ClientEvent::AudioCancelled { .. } => self.media.clear_audio(now, &mut self.timeline),
             ClientEvent::Acknowledged { frame_count, .. } => {

@@ -25,6 +25,14 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
+    /// Plays the call's next frame no earlier than `time`, and the following ones 20 ms apart.
+    #[inline]
+    pub fn defer_playout(&mut self, handle: CallHandle, time: Timestamp) {
+        if let Some(call) = self.calls.get_mut(handle.index()) {
+            call.playout.defer_playout(time);
+        }
+    }
+
     /// Holds the call's next agent frames before the fence until [`Self::finish_write`], so that they
     /// cannot overtake a frame whose thread is stalled.
     #[inline]

@@ -85,6 +85,16 @@ fn audio_plays_through_a_pause_of_the_controller_and_no_call_moves() {
 }
 
 #[test]
+fn deferred_playout_does_not_catch_up() {
+    let (mut harness, call) = start_paused_reply();
+    (harness.client).defer_playout(call, harness.now + Duration::from_millis(70));
+    harness.advance_ms(60);
+    assert_eq!(count_played_frames(&harness), 1);
+    harness.advance_ms(20);
+    assert_eq!(count_played_frames(&harness), 2);
+}
+
+#[test]
 fn long_fence_ends_500_ms_after_the_stamp() {
     let (mut harness, _) = start_call();
     harness.client.handle_disconnected(harness.now, 1);

@@ -70,8 +70,9 @@ impl RtpPort for Port {
 
     fn read_drop_count(&self) -> u32 {
         // The socket counts each packet that went to the ring as a drop.
-        let diverted_count = (self.ring_counters.as_ref()).map(PortCounters::read_diverted_count);
+        // In this order, a packet that arrives between the two reads cannot pass for a drop.
         let drop_count = kiln_net::read_drop_count(&self.rtp_socket).unwrap_or_default();
+        let diverted_count = (self.ring_counters.as_ref()).map(PortCounters::read_diverted_count);
         drop_count.wrapping_sub(diverted_count.unwrap_or_default())
     }
 }

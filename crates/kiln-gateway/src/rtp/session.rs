@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kiln_protocol::frame::SILENCE;
-use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
+use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rtcp_types::{Compound, Packet};
@@ -312,7 +312,9 @@ impl RtpSession {
     /// Returns whether packets that this session or its socket dropped may explain a loss at `now`.
     pub fn may_have_caused_loss(&mut self, now: Timestamp, socket_drop_count: u32) -> bool {
         let drop_count = socket_drop_count.wrapping_add(self.discarded_count);
-        if std::mem::replace(&mut self.known_drop_count, drop_count) != drop_count {
+        // A packet on its way to the ring lowers `socket_drop_count` for a moment.
+        if drop_count.wrapping_sub(self.known_drop_count) as i32 > 0 {
+            self.known_drop_count = drop_count;
             self.drop_attribution_end = now + DROP_ATTRIBUTION_PERIOD;
         }
         now < self.drop_attribution_end
@@ -464,6 +466,12 @@ impl RtpSession {
     pub fn play_frame(&mut self, now: Timestamp, audio: &Audio, send: &mut impl FnMut(Datagram)) {
         self.send_frame(now, audio, send);
         self.next_silence_at = self.sender.next_frame_at + TALKSPURT_GAP;
+    }
+
+    /// Returns the time that the last RTP timestamp stands for. A new talkspurt skips the time that
+    /// the playout is behind, so frames that caught up with it would run ahead of their timestamps.
+    pub fn get_last_frame_time(&self) -> Timestamp {
+        self.sender.next_frame_at - FRAME_DURATION
     }
 
     fn send_frame(&mut self, now: Timestamp, audio: &Audio, send: &mut impl FnMut(Datagram)) {

@@ -187,8 +187,9 @@ impl Merger {
         }
         let frame_count = self.inputs[index].pending.len();
         // Fillers show nothing about the samples of a copy.
-        let has_mismatch = self.inputs[index].find_content_arrival().is_some() &&
-            self.has_audio_since_start(index) && !self.is_at_hole(&self.inputs[index], frame_count);
+        let has_mismatch = self.inputs[index].find_content_arrival().is_some()
+            && self.has_audio_since_start(index)
+            && !self.is_at_hole(&self.inputs[index], frame_count);
         self.log_late_frames(index, frame_count, effects);
         let input = &mut self.inputs[index];
         let is_behind_gap = input.is_aligned() && input.logged_offset.is_none();

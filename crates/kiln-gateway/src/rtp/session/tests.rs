@@ -203,6 +203,14 @@ fn loss_is_attributed_to_the_gateway_only_after_it_drops_a_packet() {
     }
 }
 
+#[test]
+fn packet_on_its_way_to_the_ring_is_no_drop() {
+    let mut call = TestCall::new(build_parameters());
+    for socket_drop_count in [u32::MAX, 0] {
+        assert!(!(call.session).may_have_caused_loss(call.now, socket_drop_count));
+    }
+}
+
 impl TestCall {
     /// Receives a report that ends `unreported_count` packets before the last one sent.
     fn receive_report(&mut self, unreported_count: i16, lost_count: u32) {
