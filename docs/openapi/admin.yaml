@@ -385,7 +385,7 @@ components:
               description: { type: string }
         actions: { type: array, items: { $ref: "#/components/schemas/Action" } }
         records:
-          description: The `Record` messages of `record.proto` except `carrier_state`, with enums as numbers
+          description: The `Record` messages of `record.proto` except `carrier_state` and `snapshot`, with enums as numbers
           type: array
           items: { type: object }
     ActionList:

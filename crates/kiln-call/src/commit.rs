@@ -10,7 +10,18 @@ use kiln_protocol::record::{CloseReason, record::Kind};
 use kiln_protocol::worker::ToolRequest;
 
 /// Identifies a dialogue step. Steps commit in this order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Deserialize,
+    serde::Serialize,
+)]
 pub(crate) struct StepId {
     pub turn: u32,
     pub step: u32,
@@ -62,7 +73,7 @@ pub(crate) enum Durable {
 }
 
 /// The step's commit record, and every earlier frame and record, is synced on a quorum.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Deserialize, serde::Serialize)]
 pub(crate) struct DurableStep {
     id: StepId,
     /// `Some` if only this many words of the reply are durable, and not the plan.

@@ -7,7 +7,7 @@ use kiln_protocol::record::record::Kind;
 use crate::{PromptKind, Prompts};
 
 /// The last [`PromptKind::TransferFailed`], [`PromptKind::Transfer`] or [`PromptKind::Goodbye`].
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct DuePrompt {
     kind: Option<PromptKind>,
     /// The playout position of its end, unless an epoch raise has cancelled it.

@@ -12,7 +12,7 @@ use crate::commit::StepId;
 const MAX_PROMPTS: usize = 16;
 
 /// A committed reply.
-#[derive(Debug)]
+#[derive(Debug, serde::Deserialize, serde::Serialize)]
 pub(crate) struct Reply {
     pub id: StepId,
     pub text: String,
@@ -25,7 +25,7 @@ pub(crate) struct Reply {
 }
 
 /// Consecutive words of a reply that began to play in one epoch.
-#[derive(Debug)]
+#[derive(Debug, serde::Deserialize, serde::Serialize)]
 struct Segment {
     epoch: Epoch,
     first_word_index: u32,
@@ -130,10 +130,10 @@ impl Reply {
 }
 
 /// The fixed prompts that started to play and that no turn's step has received.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct PlayedPrompts(Vec<PlayedPrompt>);
 
-#[derive(Debug)]
+#[derive(Debug, serde::Deserialize, serde::Serialize)]
 struct PlayedPrompt {
     words: Reply,
     start: (Epoch, u32),

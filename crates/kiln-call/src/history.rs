@@ -27,7 +27,7 @@ const MAX_GAPS: usize = 16;
 /// is left for the records of the transfer.
 const MAX_RECORD_BYTES: usize = 48 << 20;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct History {
     pub caller_number: String,
     record_bytes: usize,

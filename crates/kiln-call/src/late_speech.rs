@@ -27,7 +27,7 @@ const MAX_CONTEXT_FRAME_COUNT: usize = 8 * CONTEXT_FRAME_COUNT as usize;
 /// A gateway retains its frames for less than this.
 const MAX_CONTEXT_AGE_FRAMES: u32 = to_frame_count(70_000);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct LateSpeech {
     /// The frames without a transcript and their positions, by source and sequence number.
     frames: BTreeMap<(u32, u32), (u32, CallerFrame)>,

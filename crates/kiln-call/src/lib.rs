@@ -35,7 +35,7 @@ mod request;
 mod settings;
 mod timing;
 
-pub use call::{Call, RestoredLog};
+pub use call::{Call, RestoredLog, SNAPSHOT_FORMAT, SnapshotError, Snapshotter};
 pub use commit::{CommittedAction, Receipt};
 pub use context::{Context, LoadHint, Output};
 pub use metrics::Metrics;

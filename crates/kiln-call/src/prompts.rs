@@ -7,7 +7,7 @@ use kiln_protocol::Audio;
 use crate::policy::Lexicon;
 
 /// The purpose of a fixed prompt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize, serde::Serialize)]
 pub enum PromptKind {
     /// Opens the call.
     Greeting,

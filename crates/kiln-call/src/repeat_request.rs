@@ -15,7 +15,7 @@ const MIN_OUTAGE_FRAMES: u32 = to_frame_count(600);
 const NOTICE_FRAMES: u32 = to_frame_count(2_000);
 
 /// Each request is identified by the log's frame count at its start.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct RepeatRequests {
     /// The log index of the last late words, or of the last step that acted despite a long gap.
     late_position: Option<u32>,

@@ -84,6 +84,9 @@ pub struct ProcessSettings {
     pub poll_interval_us: u64,
     /// How long a drain waits for calls to reach a point between replies before it moves them anyway.
     pub drain_timeout_ms: u64,
+    /// A call's snapshot follows records of this many times its size. Only a simulation changes it.
+    #[serde(skip)]
+    pub snapshot_size_ratio: f64,
 }
 
 impl Default for ProcessSettings {
@@ -91,6 +94,7 @@ impl Default for ProcessSettings {
         Self {
             poll_interval_us: 3000,
             drain_timeout_ms: 8000,
+            snapshot_size_ratio: 6.0,
         }
     }
 }

@@ -177,7 +177,7 @@ pub(crate) fn decode_records(records: &[LoggedRecord]) -> Result<Vec<Record>, Er
             !matches!(
                 record,
                 Ok(Record {
-                    kind: Some(Kind::CarrierState(_)),
+                    kind: Some(Kind::CarrierState(_) | Kind::Snapshot(_)),
                     ..
                 })
             )

@@ -93,9 +93,17 @@ impl Silence {
                 self.filler_count += 1;
                 self.restored_filler_at = time;
             }
-            Some(Kind::SegmentStarted(_) | Kind::PlatformFailed(_)) => self.late_since = None,
+            Some(Kind::SegmentStarted(_) | Kind::PlatformFailed(_)) => {
+                (self.late_since, self.filler_count) = (None, 0);
+                self.restored_filler_at = Timestamp::ZERO;
+            }
             _ => {}
         }
+    }
+
+    /// Returns whether a filler has played since the last reply audio.
+    pub fn has_played_filler(&self) -> bool {
+        self.late_since.is_some()
     }
 
     /// Ends a restored wait that has had no filler shortly before `time`.

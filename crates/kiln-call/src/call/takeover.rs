@@ -6,7 +6,7 @@ use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
 use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
 
-use super::{Call, Client, Phase};
+use super::{Call, Client, Phase, SnapshotError};
 use crate::actions::StartTime;
 use crate::late_speech::LateSpeech;
 use crate::line::Line;
@@ -30,8 +30,10 @@ pub struct RestoredLog<'a> {
     pub age: Duration,
     /// A gateway may still deliver frames, so the log stays open until [`Call::defer_log_close`].
     pub has_open_source: bool,
-    /// Every control record, in order.
+    /// The control records, in order.
     pub records: &'a [Record],
+    /// How many records the first snapshot among `records` replaces. With 0, snapshots are ignored.
+    pub omitted_record_count: u32,
     /// The index in the call of the first of `frames`. It is at most a value that
     /// [`Call::get_replay_start`] or [`Call::find_replay_start`] returned for a prefix of the log.
     pub first_frame: u32,
@@ -123,14 +125,14 @@ impl Call {
         log: RestoredLog,
         played: Option<PlayoutPosition>,
         context: &mut Context,
-    ) -> Self {
+    ) -> Result<Self, SnapshotError> {
         let mut call = Self::new(log.call_id, log.term, log.age, context);
         if log.has_open_source {
             call.log_open_until = Timestamp::MAX;
         }
         let is_line_open =
             !(log.records.iter()).any(|record| matches!(record.kind, Some(Kind::LineClosed(_))));
-        for record in log.records {
+        for record in call.skip_to_snapshot(log.records, log.omitted_record_count)? {
             call.apply_record(record, context);
             let mut time =
                 log.estimate_record_time(record, call.phase.is_line_closed(), context.now);
@@ -138,14 +140,7 @@ impl Call {
             if is_line_open {
                 time.earliest = time.latest;
             }
-            if let Some(Kind::RetryDeferred(deferred)) = record.kind {
-                call.actions.defer_retry(deferred, time.earliest);
-            }
-            call.consents.restore_storing_time(time.latest);
-            call.silence.restore_fillers(record, time.latest, context);
-            if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
-                call.apply_durable_record(receipt, time, context);
-            }
+            call.restore_progress(record, time, context);
         }
         call.actions.mark_inherited(context.now);
         call.silence.forget_old_fillers(context.now, context);
@@ -176,7 +171,24 @@ impl Call {
             call.client = Client::Connecting(played);
         }
         call.advance_state(context);
-        call
+        Ok(call)
+    }
+
+    /// Restores what followed `record`, which is applied and became durable at `time`.
+    pub(super) fn restore_progress(
+        &mut self,
+        record: &Record,
+        time: StartTime,
+        context: &mut Context,
+    ) {
+        if let Some(Kind::RetryDeferred(deferred)) = record.kind {
+            self.actions.defer_retry(deferred, time.earliest);
+        }
+        self.consents.restore_storing_time(time.latest);
+        self.silence.restore_fillers(record, time.latest, context);
+        if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
+            self.apply_durable_record(receipt, time, context);
+        }
     }
 
     /// Starts the conversation with a client whose first frames have arrived.

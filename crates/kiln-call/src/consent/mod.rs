@@ -67,15 +67,19 @@ pub(crate) struct CallView {
     pub hold_frame_count: u32,
 }
 
-#[derive(Debug)]
+#[derive(Debug, serde::Deserialize, serde::Serialize)]
 pub(crate) struct Consents {
     call_id: CallId,
+    /// No snapshot is taken while there is one.
+    #[serde(skip)]
     pending: Vec<PendingConsent>,
     /// The results and retractions that the sequence has yet to store, oldest first.
     final_appends: Vec<Append>,
+    #[serde(skip)]
     sequence_client: SequenceClient,
     is_line_closed: bool,
     is_executor_notified: bool,
+    #[serde(skip)]
     pub losses: Losses,
     pub playout: PlayoutMonitor,
     pub speech: Speech,

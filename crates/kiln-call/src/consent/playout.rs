@@ -19,7 +19,7 @@ const ASSUMED_DELAY_FRAMES: u32 = to_frame_count(1_000);
 const REACTION_FRAMES: u32 = to_frame_count(1_200);
 const MAX_RUN_COUNT: usize = 64;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct PlayoutMonitor {
     /// What the client declared when it opened the call.
     pub declared_evidence: PlayoutEvidence,

@@ -2,7 +2,7 @@
 
 use kiln_protocol::dialogue::{Action, ActionResult, Plan, StepInput};
 
-#[derive(Debug)]
+#[derive(Debug, serde::Deserialize, serde::Serialize)]
 struct Rejection {
     result: ActionResult,
     notification: Action,
@@ -10,7 +10,7 @@ struct Rejection {
     is_reported: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct Rejections(Vec<Rejection>);
 
 impl Rejections {

@@ -87,7 +87,7 @@ pub(crate) fn find_unspoken_request(step: &StepCommitted) -> Option<ActionId> {
 }
 
 /// A word whose playout the evidence needs.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Deserialize, serde::Serialize)]
 pub(crate) struct PendingMark {
     pub action_id: ActionId,
     pub mark: ConsentMark,
@@ -95,7 +95,7 @@ pub(crate) struct PendingMark {
     pub word_count: u32,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct Speech {
     /// In order of playout.
     marks: Vec<PendingMark>,

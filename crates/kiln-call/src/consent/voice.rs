@@ -11,7 +11,7 @@ const REFERENCE_UTTERANCE_COUNT: usize = 5;
 const MAX_LEVEL_DIFFERENCE: u32 = 20;
 const MAX_PITCH_PERCENT: u32 = 150;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct CallerVoice {
     levels: VecDeque<u32>,
     pitches_hz: VecDeque<u32>,

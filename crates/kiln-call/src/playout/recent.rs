@@ -10,7 +10,7 @@ use kiln_protocol::split_transcript;
 const MAX_SEGMENTS: usize = 3;
 
 /// The newest segments that began to play.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct RecentSegments(VecDeque<SegmentStarted>);
 
 impl RecentSegments {

@@ -1,5 +1,6 @@
 //! Passes input to one call and carries out its outputs.
 
+use bytes::Bytes;
 use kiln_call::{Call, Context, Output};
 use kiln_log::{AgentAudioCopies, AppendError, Flush, LogLength};
 use kiln_media::Route;
@@ -275,6 +276,19 @@ impl Controller {
         self.append_record(index, &record, continuation)
     }
 
+    /// Appends the snapshots that are due. No call is in the middle of an input.
+    pub(super) fn append_snapshots(&mut self) {
+        while let Some(index) = self.snapshot_queue.pop() {
+            let snapshot = (self.calls.get_mut(index))
+                .and_then(|hosted| hosted.snapshotter.as_ref())
+                .filter(|snapshotter| snapshotter.is_snapshot_due(self.snapshot_size_ratio))
+                .map(|snapshotter| snapshotter.build_snapshot(&self.context));
+            if let Some(snapshot) = snapshot {
+                _ = self.append_host_record(index, record::Kind::Snapshot(snapshot), None);
+            }
+        }
+    }
+
     /// A call whose record cannot be appended is removed, because its state would be ahead of its log.
     fn append_record(
         &mut self,
@@ -283,7 +297,13 @@ impl Controller {
         continuation: Option<Continuation>,
     ) -> Result<(), Removed> {
         let hosted = &mut self.calls[index];
-        let body = record.encode_to_vec().into();
+        let body = Bytes::from(record.encode_to_vec());
+        if let Some(snapshotter) = &mut hosted.snapshotter {
+            snapshotter.apply_record(record, body.len(), &mut self.context);
+            if snapshotter.is_snapshot_due(self.snapshot_size_ratio) {
+                self.snapshot_queue.push(index);
+            }
+        }
         let result = match (&record.kind, &continuation) {
             (Some(record::Kind::CallClosed(_)), _) => self.writer.close_call(hosted.handle, body),
             // This follows the frames that a resumed client has been waiting to have acknowledged.

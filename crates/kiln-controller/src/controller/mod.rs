@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_call::{Call, Context, RequestId};
+use kiln_call::{Call, Context, RequestId, SNAPSHOT_FORMAT};
 use kiln_log::{Writer, WriterEvent};
 use kiln_protocol::ingest::Downlink;
 use kiln_protocol::node::{Hello, Member, Role, Service};
@@ -65,6 +65,9 @@ pub struct Controller {
     restoration_queue: VecDeque<usize>,
     /// When the restorations so far would end if they got only their share of the event loop.
     restoration_backlog_end: Timestamp,
+    /// Indexes of the calls whose snapshot may be due.
+    snapshot_queue: Vec<usize>,
+    snapshot_size_ratio: f64,
     pending_hang_ups: Vec<hang_ups::PendingHangUp>,
     drain: Option<Drain>,
     drain_timeout: Duration,
@@ -89,7 +92,7 @@ impl Controller {
         let mut scheduler = Scheduler::new(settings.scheduler, rng.random());
         let mut agents = Agents::new(settings.agent_routes, prompts);
         agents.advance_synthesis(&mut scheduler, now);
-        Self {
+        let mut controller = Self {
             name: member.name.clone(),
             zone: member.zone,
             unix_ms: 0,
@@ -110,6 +113,8 @@ impl Controller {
             media_effects: Vec::new(),
             restoration_queue: VecDeque::new(),
             restoration_backlog_end: now,
+            snapshot_queue: Vec::new(),
+            snapshot_size_ratio: settings.process.snapshot_size_ratio,
             pending_hang_ups: Vec::new(),
             drain: None,
             agent_reachability: Default::default(),
@@ -117,7 +122,9 @@ impl Controller {
             next_scan_at: now,
             outputs: OutputQueue::default(),
             metrics: Metrics::default(),
-        }
+        };
+        controller.writer.set_snapshot_format(Some(SNAPSHOT_FORMAT));
+        controller
     }
 
     /// Sets the wall-clock time, which orders call ids. No safety property depends on it.
@@ -244,6 +251,7 @@ impl Controller {
         }
         self.advance_admission();
         self.advance_restorations();
+        self.append_snapshots();
         self.writer.handle_timeout(now);
         self.deliver_log_events();
         self.flush_batches(now);

@@ -1,6 +1,6 @@
 //! Lets new calls ring, and opens or refuses them as admission decides.
 
-use kiln_call::Call;
+use kiln_call::{Call, Snapshotter};
 use kiln_liveness::{LoopSample, MachineSample};
 use kiln_media::{MediaPaths, Route};
 use kiln_protocol::ingest::{Open, RefusalReason, Released, controller_control};
@@ -136,6 +136,8 @@ impl Controller {
         self.clients[route.client_index as usize].set_call_index(route.stream, Some(index));
         self.reserve_slot(index);
         self.calls[index].agent = agent;
+        self.calls[index].snapshotter =
+            Some(Box::new(Snapshotter::new(opened.call_id, &self.context)));
         self.agents.select_prompts(agent, &mut self.context.prompts);
         let call_opened = CallOpened {
             agent: self.agents.get_name(agent),

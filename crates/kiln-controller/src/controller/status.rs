@@ -35,6 +35,8 @@ define_metrics! {
     agent_frames,
     takeovers,
     takeover_failures,
+    takeover_records,
+    takeover_omitted_records,
     orphans_adopted,
     adoption_requests,
     owner_changes,

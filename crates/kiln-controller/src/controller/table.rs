@@ -6,7 +6,7 @@ use std::mem::offset_of;
 use std::ops::{Index, IndexMut};
 
 use bytes::Bytes;
-use kiln_call::{Call, Receipt};
+use kiln_call::{Call, Receipt, Snapshotter};
 use kiln_log::CallHandle;
 use kiln_media::{MediaPaths, Route};
 use kiln_protocol::{CallId, Timestamp};
@@ -45,6 +45,8 @@ pub(super) struct HostedCall {
     pub call: Option<Box<Call>>,
     pub paths: MediaPaths,
     pub takeover: Option<Box<Takeover>>,
+    /// `None` until a takeover completes.
+    pub snapshotter: Option<Box<Snapshotter>>,
     pub call_id: CallId,
     pub resume_token: Bytes,
     /// The latest dialog state of a call that another gateway can adopt.
@@ -74,6 +76,7 @@ impl HostedCall {
             call: None,
             agent: Default::default(),
             takeover: None,
+            snapshotter: None,
             call_id,
             resume_token,
             carrier_state: None,

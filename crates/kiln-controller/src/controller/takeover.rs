@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_call::{Call, RestoredLog};
+use kiln_call::{Call, RestoredLog, SnapshotError, Snapshotter};
 use kiln_log::{Claim, LogLength, LoggedRecord, TakeoverError};
 use kiln_media::{MediaPaths, Route};
 use kiln_protocol::frame::{CallerFrame, parse_packed};
@@ -35,6 +35,8 @@ pub(super) struct Takeover {
     adopted_log: Option<AdoptedLog>,
     term: u32,
     records: Vec<Record>,
+    /// See `RestoredLog::omitted_record_count`.
+    omitted_record_count: u32,
 }
 
 /// The log that a takeover adopted.
@@ -202,6 +204,9 @@ impl Controller {
             .as_mut()
             .expect("the writer reports each takeover once");
         tracing::debug!(call_id = %hosted.call_id, elapsed = ?(self.context.now - takeover.started_at), record_count = records.len(), "term started");
+        takeover.omitted_record_count = log.length.record_count - records.len() as u32;
+        self.metrics.takeover_records += records.len() as u64;
+        self.metrics.takeover_omitted_records += u64::from(takeover.omitted_record_count);
         (takeover.term, takeover.records) = (log.term, records);
         if first_frame >= log.length.frame_count {
             return self.restore_call(index, log.length.frame_count, &[]);
@@ -275,6 +280,20 @@ impl Controller {
         if let Some(route) = takeover.route.filter(|_| takeover.resume.leg == Some(feed)) {
             hosted.client_clock_us = self.clients[route.client_index as usize].clock_us;
         }
+        for record in &takeover.records {
+            self.agents
+                .apply_record(&mut self.calls[index].agent, record);
+        }
+        self.select_call(index);
+        let omitted_record_count = takeover.omitted_record_count;
+        let snapshotter = Snapshotter::restore(
+            call_id,
+            &takeover.records,
+            omitted_record_count,
+            &mut self.context,
+        )
+        .map_err(|error| self.handle_snapshot_error(index, error))?;
+        self.calls[index].snapshotter = Some(Box::new(snapshotter));
         self.append_term_start(index, term)?;
         tracing::debug!(%call_id, elapsed = ?(self.context.now - takeover.started_at), frame_count = frames.len(), "call restored");
         self.metrics.takeovers += 1;
@@ -284,16 +303,13 @@ impl Controller {
             .takeover_duration
             .record(self.context.now - takeover.started_at);
 
-        for record in &takeover.records {
-            self.agents
-                .apply_record(&mut self.calls[index].agent, record);
-        }
         let log = RestoredLog {
             call_id,
             term,
             age,
             has_open_source: self.calls[index].has_open_source,
             records: &takeover.records,
+            omitted_record_count,
             first_frame,
             frames,
         };
@@ -302,12 +318,20 @@ impl Controller {
             log,
             takeover.route.map(|_| Default::default()),
             &mut self.context,
-        );
+        )
+        .map_err(|error| self.handle_snapshot_error(index, error))?;
         if takeover.route.is_some() {
             call.suspend_playout(&mut self.context);
         }
         self.calls[index].call = Some(Box::new(call));
         self.drive_call(index, |_, _| {})
+    }
+
+    /// Releases the call, and makes every later takeover read all records.
+    fn handle_snapshot_error(&mut self, index: usize, error: SnapshotError) -> Removed {
+        tracing::error!(call_id = %self.calls[index].call_id, %error, "snapshots are no longer used");
+        self.writer.set_snapshot_format(None);
+        self.remove_call(index)
     }
 }
 

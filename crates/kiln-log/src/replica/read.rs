@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kiln_archive::{CallSummary, Recording};
+use kiln_protocol::record::SnapshotRecord;
 use kiln_protocol::{CallId, ConnectionId, Message, Timestamp};
 use zerocopy::IntoBytes;
 
@@ -13,7 +14,7 @@ use super::archiver::ArchiveJob;
 use super::backlog::{Selection, WaitingRequest};
 use crate::stored_log::StoredLog;
 use crate::wire::{Body, CallList, Fetch, FetchReply, ListedCall, Read, ReadReply};
-use crate::{CallLog, LogLength};
+use crate::{CallLog, LogLength, LoggedRecord};
 
 impl Replica {
     /// Returns the entries of a call that this replica knows to be committed, or `None` if it does
@@ -118,7 +119,10 @@ impl Replica {
             reply.frames = log.frames.copy_range(reply.first_frame..end);
         }
         if request.range.is_none() {
-            reply.records = log.records.clone();
+            reply.records = (request.snapshot_format)
+                .and_then(|format| select_snapshot_records(&log.records, format))
+                .unwrap_or_else(|| log.records.clone());
+            reply.omitted_record_count = Some((log.records.len() - reply.records.len()) as u32);
         }
         let frames = start..reply.first_frame;
         if frames.is_empty() {
@@ -224,6 +228,26 @@ impl Replica {
             }),
         );
     }
+}
+
+/// Returns the last snapshot of `format` among `records`, the records that it retains and the later ones.
+fn select_snapshot_records(records: &[LoggedRecord], format: u64) -> Option<Vec<LoggedRecord>> {
+    let (index, snapshot) = records
+        .iter()
+        .enumerate()
+        .rev()
+        .find_map(|(index, record)| {
+            let snapshot = SnapshotRecord::decode(&record.body[..]).ok()?.snapshot?;
+            (snapshot.format == format).then_some((index, snapshot))
+        })?;
+    let (earlier_records, later_records) = records.split_at(index);
+    let indexes =
+        Some(snapshot.retained_indexes).filter(|indexes| indexes.is_sorted_by(u32::lt))?;
+    (indexes
+        .iter()
+        .map(|index| earlier_records.get(*index as usize).cloned()))
+    .chain(later_records.iter().cloned().map(Some))
+    .collect()
 }
 
 fn select_with_records(call_id: CallId, frames: Range<u32>) -> [Selection; 1] {

@@ -170,7 +170,7 @@ pub enum WriterEvent {
         term: u32,
         /// The length of the adopted log.
         length: LogLength,
-        /// All control records.
+        /// The control records, less those that a snapshot replaces: see [`crate::Writer::set_snapshot_format`].
         records: Vec<LoggedRecord>,
         /// The last caller frame.
         last_frame: Option<CallerFrame>,

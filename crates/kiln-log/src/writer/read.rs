@@ -12,12 +12,12 @@ use crate::{FRAME_SIZE, ProtocolError, REPLICA_COUNT, count_frames};
 const READ_TIMEOUT: Duration = Duration::from_millis(300);
 /// Five minutes of audio.
 const MAX_READ_FRAMES: u32 = 15_000;
-/// The expected bytes of the replies that are in flight. A long call's records take a megabyte, and
+/// The expected bytes of the replies that are in flight. Without a snapshot, a long call's records take a megabyte, and
 /// all of a lost zone's at once would delay the votes on their connections by seconds.
 const READ_WINDOW_BYTES: usize = 4 << 20;
 const READ_WINDOW_COUNTS: std::ops::RangeInclusive<usize> = 4..=256;
 /// The expected size of a reply before the first one.
-const INITIAL_REPLY_BYTES: usize = 128 << 10;
+const INITIAL_REPLY_BYTES: usize = 64 << 10;
 
 /// Limits how many takeovers read their records at once.
 #[derive(Default)]
@@ -25,6 +25,8 @@ pub(super) struct ReadWindow {
     pub waiting_calls: VecDeque<CallKey>,
     reading_calls: Vec<CallKey>,
     mean_reply_bytes: Option<usize>,
+    /// See `Read::snapshot_format`.
+    snapshot_format: Option<u64>,
 }
 
 pub(super) struct PendingRead {
@@ -42,6 +44,11 @@ impl PendingRead {
 }
 
 impl Writer {
+    /// Lets later takeovers omit the records that a snapshot of `format` replaces.
+    pub fn set_snapshot_format(&mut self, format: Option<u64>) {
+        self.read_window.snapshot_format = format;
+    }
+
     /// Requests the frames from `first_frame` to the end of the log that was taken over. The result
     /// is a [`WriterEvent::FramesRead`], retried while the writer owns the call. A request replaces
     /// an earlier one that has no result yet.
@@ -135,6 +142,7 @@ impl Writer {
                 call_id: tail.call_id,
                 term: tail.term,
                 range: read.range,
+                snapshot_format: self.read_window.snapshot_format,
             };
             self.outbox.send_control(link, Body::Read(request));
         }
@@ -157,6 +165,7 @@ impl Writer {
         }
         let end = u64::from(reply.first_frame)
             + u64::from(count_frames(&reply.frames))
+            + u64::from(reply.omitted_record_count())
             + reply.records.len() as u64;
         let expected_end = read
             .range

@@ -330,7 +330,7 @@ impl Writer {
             return;
         };
         tail.replay_start = log.replay_start;
-        tail.base_record_count = log.records.len() as u32;
+        tail.base_record_count = log.omitted_record_count() + log.records.len() as u32;
 
         let (handle, length) = (key.handle, tail.base_length());
         let event = if log.is_closed {

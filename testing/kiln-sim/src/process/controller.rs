@@ -18,8 +18,11 @@ pub(super) struct ControllerProcess(Controller, Timestamp);
 impl ControllerProcess {
     pub(super) fn new(context: &mut Context) -> Self {
         let seed = context.environment.rng.random();
+        // Simulated calls are short, so that at the default ratio few takeovers would read a snapshot.
+        let mut settings = Settings::default();
+        settings.process.snapshot_size_ratio = 0.5;
         let controller = Controller::new(
-            Settings::default(),
+            settings,
             &context.node.build_member(),
             &KinrossAgent.prompts(),
             seed,
