@@ -42,6 +42,8 @@ pub(crate) struct Connection<Id> {
     pub is_draining: bool,
     /// Since when every round trip has been too long, for whatever reason.
     pub late_since: Option<Timestamp>,
+    /// The controller is overloaded and has been late for a while.
+    pub is_saturated: bool,
     /// Since when every acknowledgement has been too late to renew a lease.
     pub acks_late_since: Option<Timestamp>,
     /// When the controller last reported `is_overloaded`, or regained a quorum and so had a backlog.
@@ -86,6 +88,7 @@ impl<Id> Connection<Id> {
             free_call_count: u32::MAX,
             is_draining: false,
             late_since: None,
+            is_saturated: false,
             acks_late_since: None,
             overloaded_at: None,
             excessive_since: None,

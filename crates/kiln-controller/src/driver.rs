@@ -12,6 +12,8 @@ use kiln_protocol::node::Service;
 use crate::{AdmissionSettings, Controller, Output, Settings};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest that a saturated controller handles input without sending to its clients and replicas.
+const MAX_SILENCE: Duration = Duration::from_millis(100);
 
 /// Hosts calls until `node` is asked to drain and every call has been handed over.
 ///
@@ -48,7 +50,13 @@ pub fn run(
         if node.is_draining() {
             controller.start_draining(now);
         }
+        let mut sent_at = now;
         while let Some(event) = node.next_event() {
+            if read_clock() - sent_at >= MAX_SILENCE {
+                controller.send_heartbeats();
+                send_outputs(&mut controller, &mut node);
+                sent_at = read_clock();
+            }
             match event {
                 Event::Accepted { connection, hello } => {
                     controller.handle_accepted(connection, &hello, now)
@@ -73,16 +81,7 @@ pub fn run(
         }
         controller.dial_log_replicas(now, |address| node.connect(address, Service::Log));
         controller.handle_timeout(now);
-        while let Some(output) = controller.poll_output() {
-            match output {
-                Output::Send {
-                    connection,
-                    payload,
-                } => node.send_parts(connection, &[payload]),
-                Output::Close(connection) => node.close(connection),
-            }
-        }
-        node.flush();
+        send_outputs(&mut controller, &mut node);
         let is_ready = controller.is_ready(now);
         if is_ready != was_ready {
             tracing::info!(is_ready, "readiness changed");
@@ -108,4 +107,17 @@ pub fn run(
         }
     }
     Ok(())
+}
+
+fn send_outputs(controller: &mut Controller, node: &mut Node) {
+    while let Some(output) = controller.poll_output() {
+        match output {
+            Output::Send {
+                connection,
+                payload,
+            } => node.send_parts(connection, &[payload]),
+            Output::Close(connection) => node.close(connection),
+        }
+    }
+    node.flush();
 }

@@ -245,6 +245,12 @@ impl LinkMonitor {
         link.late_since = (heartbeat.is_late).then(|| link.late_since.unwrap_or(clock));
     }
 
+    /// Records that the peer at `index` is late because of its own load. That does not make it `Slow`,
+    /// but while every peer is so, a silent one is probably starved and gets the longer timeout.
+    pub fn record_saturation(&mut self, index: usize) {
+        self.get_link_mut(index).erratic_until = self.clock + STABLE_DURATION;
+    }
+
     /// Restarts the timeout of a peer from which no message is expected, unless it is `Down`.
     pub fn excuse_silence(&mut self, index: usize) {
         let clock = self.clock;

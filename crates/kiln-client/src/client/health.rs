@@ -9,6 +9,7 @@ use kiln_protocol::ingest::{ClientReport, Downlink, GatewayReport};
 use kiln_protocol::node::Problem;
 
 use super::Client;
+use super::failover::LATENESS_TIMEOUT;
 use crate::connection::Connection;
 
 /// The interval between a client's reports.
@@ -152,6 +153,11 @@ impl<Id: Copy + Eq> Client<Id> {
             idle_interval: connection.idle_interval,
         };
         (self.monitor).record_heartbeat(now, connection_index, heartbeat);
+        connection.is_saturated = downlink.is_overloaded()
+            && (connection.late_since).is_some_and(|time| now - time >= LATENESS_TIMEOUT);
+        if connection.is_saturated {
+            self.monitor.record_saturation(connection_index);
+        }
     }
 
     /// Tells each controller the load of the others, which it has no connection to.

@@ -91,7 +91,9 @@ impl<Id: Copy + Eq> Client<Id> {
         let is_delayed = is_slow && missing_groups == 0 && self.monitor.is_late(index);
         let has_lasted =
             |start: Option<Timestamp>| start.is_some_and(|time| now - time >= MOVE_DELAY);
+        // A saturated controller reads the replies of the log and of the workers late too.
         if is_slow
+            && !connection.is_saturated
             && (missing_groups & call.get_group_mask() != 0
                 || self.stage_mask & !connection.stage_mask != 0)
         {

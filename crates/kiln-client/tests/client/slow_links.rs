@@ -254,3 +254,22 @@ fn call_without_audio_moves_to_a_full_controller() {
         );
     }
 }
+
+#[test]
+fn saturated_controllers_keep_their_calls_through_a_silence_or_a_late_quorum() {
+    for is_silent in [false, true] {
+        let harness = &mut start_calls();
+        for controller in &mut harness.controllers {
+            controller.is_overloaded = true;
+        }
+        run_with_round_trips(harness, [300; 3], 1000);
+        let controller = &mut harness.controllers[0];
+        (controller.is_silent, controller.lacks_quorum) = (is_silent, !is_silent);
+        harness.advance_ms(2900);
+        assert_eq!(harness.client.metrics().failover_count, 0);
+        harness.advance_ms(200);
+        assert_eq!(harness.controllers[0].streams.len(), 20);
+        let expected = if is_silent { 20 } else { 0 };
+        assert_eq!(harness.client.metrics().failover_count, expected);
+    }
+}

@@ -257,6 +257,16 @@ impl Controller {
         self.flush_batches(now);
     }
 
+    /// Sends every client its batch now. Call it between the inputs of a batch that takes long,
+    /// because the clients of a silent controller move their calls.
+    pub fn send_heartbeats(&mut self) {
+        for (_, client) in self.clients.iter_mut() {
+            client.flush_at = Timestamp::ZERO;
+        }
+        self.writer.send_keepalives();
+        self.flush_batches(self.context.now);
+    }
+
     /// Returns when [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Timestamp {
         (self.clients.iter().map(|(_, client)| client.flush_at))

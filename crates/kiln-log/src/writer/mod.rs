@@ -274,6 +274,13 @@ impl Writer {
         self.flush_calls(now);
     }
 
+    /// Shows every replica that this writer runs, although it has not read their answers.
+    pub fn send_keepalives(&mut self) {
+        for link in (self.groups.iter()).flat_map(|group| group.links.iter().flatten()) {
+            self.outbox.send_hello(link, &[]);
+        }
+    }
+
     /// Returns the time at which [`Self::handle_timeout`] is next needed.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let mut deadline = self.compute_flush_deadline();
