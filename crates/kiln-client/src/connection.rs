@@ -48,7 +48,7 @@ pub(crate) struct Connection<Id> {
     pub acks_late_since: Option<Timestamp>,
     /// When the controller last reported `is_overloaded`, or regained a quorum and so had a backlog.
     pub overloaded_at: Option<Timestamp>,
-    /// Since when its `load` has been excessive.
+    /// Since when its `load` has been excessive or imbalanced.
     pub excessive_since: Option<Timestamp>,
     pub is_ringing: bool,
     pub controller_id: u32,

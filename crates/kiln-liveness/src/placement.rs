@@ -12,15 +12,20 @@ use crate::LinkState;
 pub const LOAD_MARGIN: f64 = 0.1;
 /// A healthy node passes calls on only above this load, because a move costs more than it evens out.
 const OVERLOAD_RATIO: f64 = 1.0 + LOAD_MARGIN;
+/// Or above this load, if that exceeds its peers' mean by [`IMBALANCE_MARGIN`].
+const BUSY_RATIO: f64 = 0.8;
+const IMBALANCE_MARGIN: f64 = 2.0 * LOAD_MARGIN;
+/// A node that is within its limit passes on one call in this many a second.
+const CALLS_PER_GRADUAL_MOVE: u32 = 50;
 /// How long a cause must last before it moves a call that is still served.
 pub const MOVE_DELAY: Duration = Duration::from_secs(5);
 /// The headroom that a full node is drawn with, as a share of its limit.
 const MIN_HEADROOM_SHARE: f64 = 0.001;
 /// The same in a failover, whose calls may exceed all headroom and then spread by the limits.
 const MIN_FAILOVER_HEADROOM_SHARE: f64 = 0.2;
-/// In a failover no node has more than this multiple of the median weight. Thousands of calls are
-/// placed before the next report, so one limit that is too high must not attract them all.
-const MAX_FAILOVER_WEIGHT_RATIO: f64 = 1.5;
+/// A limit is an extrapolation, and thousands of calls are placed before the next report. So a
+/// failover trusts it only up to the median limit, or up to this multiple of the node's calls.
+const MAX_TRUSTED_GROWTH: u32 = 2;
 
 /// The calls of a node, or of a set of nodes, and how many it can serve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +51,11 @@ impl Load {
     /// Returns whether the calls exceed the limit by enough that some should move.
     pub fn is_excessive(self) -> bool {
         self.compute_ratio() > OVERLOAD_RATIO
+    }
+
+    /// Returns whether the node is nearly full, and much fuller than the nodes that sum to `total`.
+    pub fn is_imbalanced(self, total: Self) -> bool {
+        self.compute_ratio() > BUSY_RATIO.max(total.compute_ratio() + IMBALANCE_MARGIN)
     }
 
     /// Returns how many more calls fit.
@@ -121,8 +131,8 @@ pub enum Purpose {
     Failover,
     /// Its node serves it badly. It moves only to a stable node with room.
     Evacuation,
-    /// Its node is healthy and has this excessive load. Evaluate it once a second for each call:
-    /// the probability of a move then halves the excess in about that time.
+    /// Its node is healthy and has this excessive or imbalanced load. Evaluate it once a second for
+    /// each call: the probability of a move then halves any excess over the limit in about that time.
     Rebalance(Load),
 }
 
@@ -134,14 +144,18 @@ pub fn place_call(
     rng: &mut impl Rng,
 ) -> Option<usize> {
     if let Purpose::Rebalance(Load { call_count, limit }) = purpose
-        && !rng.random_ratio(call_count.saturating_sub(limit) / 2, call_count.max(1))
+        && let move_count =
+            (call_count.saturating_sub(limit) / 2).max(call_count / CALLS_PER_GRADUAL_MOVE)
+        && !rng.random_ratio(move_count, call_count.max(1))
     {
         return None;
     }
     let is_eligible = |candidate: &Candidate| match purpose {
         Purpose::NewCall | Purpose::Failover => candidate.state != LinkState::Down,
-        Purpose::Evacuation | Purpose::Rebalance(_) => {
-            candidate.accepts_moves && candidate.load.compute_headroom() > 0
+        Purpose::Evacuation => candidate.accepts_moves && candidate.load.compute_headroom() > 0,
+        Purpose::Rebalance(source) => {
+            let max_ratio = (source.compute_ratio() - IMBALANCE_MARGIN).min(1.0);
+            candidate.accepts_moves && candidate.load.add_calls(1).compute_ratio() <= max_ratio
         }
     };
     let mut candidates: Vec<Candidate> = candidates.into_iter().filter(is_eligible).collect();
@@ -155,26 +169,38 @@ pub fn place_call(
     let weights = match purpose {
         Purpose::NewCall => compute_new_call_weights(&candidates),
         Purpose::Failover => compute_failover_weights(&candidates),
-        _ => compute_headroom_weights(&candidates, MIN_HEADROOM_SHARE),
+        _ => compute_headroom_weights(&candidates),
     };
     let distribution = WeightedIndex::new(weights).expect("some weight is positive");
     Some(candidates[rng.sample(distribution)].index)
 }
 
-fn compute_headroom_weights(candidates: &[Candidate], min_share: f64) -> Vec<f64> {
-    let compute_weight = |Candidate { load, .. }: &Candidate| {
-        f64::from(load.compute_headroom()).max(min_share * f64::from(load.limit.max(1)))
-    };
-    candidates.iter().map(compute_weight).collect()
+fn compute_weight(load: Load, min_share: f64) -> f64 {
+    f64::from(load.compute_headroom()).max(min_share * f64::from(load.limit.max(1)))
+}
+
+fn compute_headroom_weights(candidates: &[Candidate]) -> Vec<f64> {
+    let loads = candidates.iter().map(|candidate| candidate.load);
+    Vec::from_iter(loads.map(|load| compute_weight(load, MIN_HEADROOM_SHARE)))
 }
 
 fn compute_failover_weights(candidates: &[Candidate]) -> Vec<f64> {
-    let weights = compute_headroom_weights(candidates, MIN_FAILOVER_HEADROOM_SHARE);
-    let median = *(weights.clone())
-        .select_nth_unstable_by(weights.len() / 2, f64::total_cmp)
-        .1;
-    let limit_weight = |weight: f64| weight.min(MAX_FAILOVER_WEIGHT_RATIO * median);
-    weights.into_iter().map(limit_weight).collect()
+    let loads = candidates.iter().map(|candidate| candidate.load);
+    let mut limits = Vec::from_iter(
+        loads
+            .clone()
+            .map(|load| load.limit)
+            .filter(|limit| *limit > 0),
+    );
+    let median_limit = match limits.len() {
+        0 => 0,
+        count => *limits.select_nth_unstable((count - 1) / 2).1,
+    };
+    Vec::from_iter(loads.map(|load| {
+        let trusted_limit = median_limit.max(load.call_count.saturating_mul(MAX_TRUSTED_GROWTH));
+        let limit = load.limit.min(trusted_limit);
+        compute_weight(Load { limit, ..load }, MIN_FAILOVER_HEADROOM_SHARE)
+    }))
 }
 
 /// A preferred node's weight is its room within the margin, so that a few of them stay level.
@@ -186,9 +212,9 @@ fn compute_new_call_weights(candidates: &[Candidate]) -> Vec<f64> {
     };
     let nodes_with_room = candidates.iter().filter(|other| compute_room(other) > 0.0);
     let Some(affinity) = nodes_with_room.map(|other| other.affinity).min() else {
-        return compute_headroom_weights(candidates, MIN_HEADROOM_SHARE);
+        return compute_headroom_weights(candidates);
     };
-    let compute_weight =
+    let compute_preferred_room =
         |other: &Candidate| compute_room(other) * f64::from(other.affinity == affinity);
-    candidates.iter().map(compute_weight).collect()
+    candidates.iter().map(compute_preferred_room).collect()
 }

@@ -47,6 +47,11 @@ pub trait Gateways {
         None
     }
 
+    /// Returns whether the call's carrier may be one that moves it only by a redirect.
+    fn may_need_redirect(&self) -> bool {
+        true
+    }
+
     /// Returns whether another process has replaced the one that had `source`.
     fn has_restarted(&self, source: &SourceStarted) -> bool;
 
@@ -361,9 +366,15 @@ impl MediaPaths {
         self.ownership.set_unheard(now, is_unheard);
         if self.line == Line::Open && self.ownership.candidate.is_none() {
             let condition = self.ownership.assess_owner(now, &self.sources, gateways);
-            let mut due_at = self
-                .ownership
-                .schedule_invitation(now, condition, self.is_playing);
+            let owner_source = self.ownership.source;
+            let mut due_at =
+                self.ownership
+                    .schedule_invitation(now, condition, self.is_playing, || {
+                        (self.sources.iter()).any(|source| {
+                            source.get_number() == owner_source
+                                && gateways.is_live(&source.identity) == Some(false)
+                        })
+                    });
             if due_at <= now {
                 due_at = self.ownership.invite_gateway(
                     now,

@@ -14,6 +14,11 @@ impl Call {
         self.consents.playout.declared_evidence = evidence;
     }
 
+    /// Returns what the client's `Open` declared.
+    pub fn get_playout_evidence(&self) -> PlayoutEvidence {
+        self.consents.playout.declared_evidence
+    }
+
     /// Notes what the `flags` of the next frame say about the agent's audio.
     #[cold]
     pub(super) fn record_playout_flags(&mut self, flags: u8) {

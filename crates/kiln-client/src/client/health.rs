@@ -128,8 +128,6 @@ impl<Id: Copy + Eq> Client<Id> {
         if downlink.is_overloaded() || group_mask & !connection.quorum_group_mask != 0 {
             connection.overloaded_at = Some(now);
         }
-        connection.excessive_since =
-            (connection.load.is_excessive()).then(|| connection.excessive_since.unwrap_or(now));
         connection.batch_interval = Duration::from_millis(downlink.batch_interval_ms().into());
         connection.idle_interval =
             Duration::from_millis(downlink.idle_interval_ms().into()).min(MAX_IDLE_INTERVAL);
@@ -181,7 +179,11 @@ impl<Id: Copy + Eq> Client<Id> {
             .filter_map(|(_, connection)| connection.agent_mask)
             .reduce(|left, right| left | right);
         let controller_count = self.connections.len() as u32;
+        let total_load: Load = loads.iter().map(|(_, load)| *load).sum();
         for (index, connection) in &mut self.connections {
+            let load = connection.load;
+            connection.excessive_since = (load.is_excessive() || load.is_imbalanced(total_load))
+                .then(|| connection.excessive_since.unwrap_or(now));
             let other_loads = loads.iter().filter(|(other, _)| *other != index);
             connection.report = Some(ClientReport {
                 other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),

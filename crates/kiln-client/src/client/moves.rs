@@ -35,7 +35,7 @@ enum Cause {
     LossyLink,
     /// The controller has long been late, or the call is stalled.
     PoorService,
-    /// The controller has long had more calls than its limit.
+    /// The controller has long had more calls than its limit, or is nearly full while others are not.
     ExcessLoad,
 }
 
@@ -163,7 +163,8 @@ impl<Id: Copy + Eq> Client<Id> {
                     _ => target.accepts_moves && !is_overloaded,
                 }
         });
-        if 2 * targets.len() < live_count && cause != Cause::MissingDependency {
+        let is_cause_certain = matches!(cause, Cause::MissingDependency | Cause::ExcessLoad);
+        if 2 * targets.len() < live_count && !is_cause_certain {
             targets.clear();
         }
         targets

@@ -273,8 +273,8 @@ fn calls_leave_a_controller_that_alone_lacks_their_log_group_although_all_are_ov
 }
 
 #[test]
-fn restarted_controller_gets_only_the_lasting_excess_of_the_others() {
-    for (limit, expected_counts) in [(300, 0..=0), (200, 150..=200)] {
+fn restarted_controller_gets_calls_only_from_controllers_that_have_long_been_full() {
+    for (limit, expected_counts) in [(400, 0..=0), (300, 50..=100), (200, 140..=200)] {
         let mut harness = Harness::new(3, 1000);
         for controller in &mut harness.controllers {
             controller.limit = Some(300);

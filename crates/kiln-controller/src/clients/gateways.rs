@@ -6,7 +6,7 @@ use kiln_call::Call;
 use kiln_liveness::{AvoidanceReason, LinkState, Load, MOVE_DELAY, Purpose};
 use kiln_media::{GatewayHealth, Gateways, Route};
 use kiln_protocol::Timestamp;
-use kiln_protocol::record::SourceStarted;
+use kiln_protocol::record::{PlayoutEvidence, SourceStarted};
 
 use super::{Clients, get_gateway_report};
 
@@ -85,6 +85,11 @@ impl Gateways for GatewayView<'_> {
             .filter(|(_, client)| client.gateway_name.as_ref() == Some(&source.gateway))
             .map(|(_, client)| client.is_live)
             .max()
+    }
+
+    fn may_need_redirect(&self) -> bool {
+        // Only an RTP carrier sends reception reports, and a re-INVITE moves its calls.
+        (self.call).is_none_or(|call| call.get_playout_evidence() != PlayoutEvidence::Reports)
     }
 
     fn has_restarted(&self, source: &SourceStarted) -> bool {

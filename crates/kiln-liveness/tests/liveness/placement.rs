@@ -43,7 +43,11 @@ fn calls_are_placed_by_health_headroom_and_zone() {
         (Evacuation, [(Slow, 0), (Healthy, 999)], [0, 100]),
         (rebalance, [(Healthy, 200), (Healthy, 800)], [20, 5]),
         (rebalance, [(Healthy, 1000), (Slow, 0)], [0, 0]),
-        (Rebalance(build_load(1000)), [(Healthy, 0); 2], [0, 0]),
+        (
+            Rebalance(build_load(1100)),
+            [(Healthy, 950), (Healthy, 0)],
+            [0, 5],
+        ),
     ] {
         assert_eq!(
             measure_shares(purpose, nodes),
@@ -72,5 +76,28 @@ fn failover_spreads_although_few_nodes_are_healthy_or_one_reports_a_far_higher_l
         }
         let max_count = call_counts.into_iter().max().unwrap();
         assert!(max_count < 900 * 5 / 4, "{call_counts:?}");
+    }
+}
+
+#[test]
+fn failover_trusts_a_high_limit_only_of_a_node_that_carries_half_of_it() {
+    for (call_count, expected_percentages) in [(500, 28..39), (2000, 61..72)] {
+        let candidates = [0, 1, 2].map(|index| Candidate {
+            index,
+            state: Healthy,
+            accepts_moves: false,
+            affinity: Affinity::None,
+            load: match index {
+                0 => Load {
+                    call_count,
+                    limit: 4000,
+                },
+                _ => build_load(500),
+            },
+        });
+        let mut rng = SmallRng::seed_from_u64(1);
+        let indexes = (0..1000).filter_map(|_| place_call(Purpose::Failover, candidates, &mut rng));
+        let percentage = indexes.filter(|index| *index == 0).count() / 10;
+        assert!(expected_percentages.contains(&percentage), "{percentage}");
     }
 }

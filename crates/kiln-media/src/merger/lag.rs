@@ -30,12 +30,21 @@ impl Merger {
         {
             return;
         }
-        let first_anchor = (self.anchors).partition_point(|anchor| anchor.index < first_index);
-        let anchors = (self.anchors.range(first_anchor..))
-            .filter(|anchor| (self.inputs.iter()).any(|input| self.needs_anchor(input, anchor)));
-        if (anchors.clone().next()).is_none_or(|anchor| anchor.index >= end_index) {
+        // This runs for each frame while a lost gateway is awaited, and a search would miss the cache.
+        let max_anchor_count = self.mark.frame_count.saturating_sub(first_index) as usize;
+        let anchors = (self
+            .anchors
+            .range(self.anchors.len().saturating_sub(max_anchor_count)..))
+        .skip_while(|anchor| anchor.index < first_index);
+        let is_needed =
+            |anchor: &&Anchor| (self.inputs.iter()).any(|input| self.needs_anchor(input, anchor));
+        let mut due_anchors = anchors
+            .clone()
+            .take_while(|anchor| anchor.index < end_index);
+        if !due_anchors.any(|anchor| is_needed(&anchor)) {
             return;
         }
+        let anchors = anchors.filter(is_needed);
         let digests = Vec::from_iter(anchors.map(|anchor| AudioDigest {
             frame_index: anchor.index,
             digest: anchor.digest,

@@ -232,6 +232,7 @@ impl Ownership {
         now: Timestamp,
         condition: Condition,
         is_playing: bool,
+        is_gateway_down: impl FnOnce() -> bool,
     ) -> Timestamp {
         match condition {
             Condition::Serving if is_playing => {
@@ -258,7 +259,8 @@ impl Ownership {
             let latest = now + 3 * INVITATION_INTERVAL;
             self.next_invitation_at = self.next_invitation_at.map(|time| time.min(latest));
         }
-        *self.next_invitation_at.get_or_insert(now + RESUME_WAIT)
+        *(self.next_invitation_at)
+            .get_or_insert_with(|| now + RESUME_WAIT * u32::from(!is_gateway_down()))
     }
 
     /// Sends the invitation that is due, and starts the backoff. Returns the next deadline.
@@ -292,6 +294,7 @@ impl Ownership {
         let is_checked = has_frames || self.invitation_count >= 3 && !is_last_check;
         let is_owner_silent = condition == Condition::Failed
             && is_checked
+            && gateways.may_need_redirect()
             && !self.has_requested_redirect(now, REDIRECT_INTERVAL)
             && !self.has_successor(sources, gateways)
             && (keeps_stream || is_redirect_overdue);
