@@ -83,6 +83,7 @@ impl State {
                 std::iter::from_fn(|| queue.pop_front()).find(|waiter| !waiter.is_closed())
             {
                 self.used_count += 1;
+                self.limit.report_in_flight(self.used_count as u32);
                 self.background_count += usize::from(priority.is_background());
                 self.payout_count += usize::from(priority == Priority::Payout);
                 return Some((waiter, priority));
@@ -94,6 +95,7 @@ impl State {
 
 impl Limiter {
     pub(crate) fn new(limit: ConcurrencyLimit) -> Self {
+        limit.report_in_flight(0);
         Self(Arc::new(Mutex::new(State {
             limit,
             used_count: 0,
@@ -133,6 +135,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = lock_mutex(&self.limiter.0);
         state.used_count -= 1;
+        state.limit.report_in_flight(state.used_count as u32);
         state.background_count -= usize::from(self.priority.is_background());
         state.payout_count -= usize::from(self.priority == Priority::Payout);
         drop(state);
@@ -157,6 +160,7 @@ mod tests {
         for expected_count in [2, 1, 1] {
             lookups.remove(0);
             assert_eq!(count_granted(&lookups), expected_count);
+            assert_eq!(limit.count_held_slots() as usize, expected_count);
         }
     }
 

@@ -37,6 +37,11 @@ impl ClusterConfig {
         self.get_data_path(&format!("run/{name}.ready"))
     }
 
+    /// Returns the file in which the `tool` worker `name` reports the slots that it may be using.
+    pub fn get_slots_path(&self, name: &str) -> PathBuf {
+        self.get_data_path(&format!("run/{name}.slots"))
+    }
+
     /// Returns the directory of the id of `host`.
     pub fn get_host_directory(&self, host: &str) -> PathBuf {
         self.get_data_path(&format!("host-{host}"))

@@ -168,6 +168,12 @@ impl Membership {
         self.lock_state().view.own_load = load;
     }
 
+    /// Records that this host's `tool` workers can have at most `held_count` requests in flight.
+    pub fn report_held_slots(&self, held_count: u64) {
+        let state = &mut *self.lock_state();
+        (state.lease).release_unused_slots(read_clock(), held_count, state.view.get_own_record());
+    }
+
     /// Lists every known host.
     pub fn list_hosts(&self) -> Vec<HostRecord> {
         self.lock_state().view.list_records(read_clock())

@@ -12,12 +12,14 @@ use kiln_protocol::Timestamp;
 use super::record::HostRecord;
 use super::view::View;
 
-/// Slots stay reserved for this long after their workers lost them, until the last request has timed out.
+/// Slots stay reserved for this long after their workers lost them, unless they report earlier that they are unused.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(35);
 /// A grant ends this long after two zones' hubs last confirmed it.
 const LEASE_DURATION: Duration = Duration::from_secs(5);
 /// An unreachable host's reservation is honoured for its lease, its requests and the time to detect the failure.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(45);
+/// Workers have applied a new grant and reported on it after this long.
+const REPORT_DELAY: Duration = Duration::from_secs(1);
 const QUORUM_ZONE_COUNT: usize = 2;
 
 /// This host's part of the limit.
@@ -26,11 +28,19 @@ pub(super) struct SlotLease {
     confirmed_at: Timestamp,
     /// The version of this host's record that last raised its reservation.
     raised_version: u64,
-    /// Earlier grants, and when the requests that they allowed have ended.
+    /// Earlier grants, and when each ended.
     past_grants: VecDeque<(u32, Timestamp)>,
 }
 
 impl SlotLease {
+    /// Ends the reservation for earlier grants if the workers hold no more than the present one.
+    pub fn release_unused_slots(&mut self, now: Timestamp, held_count: u64, own: &HostRecord) {
+        if held_count <= own.granted_slot_count.unwrap_or(0).into() {
+            self.past_grants
+                .retain(|(_, end)| now - *end < REPORT_DELAY);
+        }
+    }
+
     /// Updates the reservation and the grant in this host's record.
     pub fn update_grant(&mut self, now: Timestamp, limit: u32, view: &mut View) {
         let own = view.get_own_record();
@@ -58,12 +68,11 @@ impl SlotLease {
             fair_count.min(old_count)
         };
         if granted_count < old_count {
-            self.past_grants
-                .push_back((old_count, now + REQUEST_TIMEOUT));
+            self.past_grants.push_back((old_count, now));
         }
         // Workers that have exited have no requests.
         self.past_grants
-            .retain(|(_, end)| now < *end && own.count_tool_workers() > 0);
+            .retain(|(_, end)| now - *end < REQUEST_TIMEOUT && own.count_tool_workers() > 0);
         let reserved_count = self
             .past_grants
             .iter()

@@ -275,6 +275,24 @@ fn isolated_zone_returns_its_slots_and_rejoins_after_it_was_forgotten() {
 }
 
 #[test]
+fn new_host_gets_its_slots_once_the_others_report_them_unused() {
+    let mut simulation = Simulation::start(3);
+    simulation.run_for(40.0);
+    simulation.add_host(3);
+    for (held_count, expected_count) in [(34, 0), (20, 24)] {
+        simulation.run_for(2.0);
+        for (view, lease) in simulation.hosts.values_mut() {
+            lease.release_unused_slots(simulation.now, held_count + 1, view.get_own_record());
+        }
+        simulation.run_for(1.0);
+        assert_eq!(
+            simulation.hosts[&3].0.get_own_record().granted_slot_count,
+            Some(expected_count)
+        );
+    }
+}
+
+#[test]
 fn worker_certificate_announces_only_a_new_host_of_workers() {
     let mut simulation = Simulation::start(4);
     simulation.hosts.remove(&3);

@@ -10,7 +10,7 @@ use kiln_cluster::{
     PortReservation, Readers, SavedHosts, Supervisor, Topology,
 };
 use kiln_log::{GroupKeeper, LogHost};
-use kiln_protocol::node::Role;
+use kiln_protocol::node::{Role, Stage};
 use rustix::process::Signal;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
@@ -264,6 +264,7 @@ fn drain_host(membership: &Membership, supervisor: &Supervisor) {
 }
 
 /// Announces which of the host's gateways are ready and, for the pools' autoscalers, its controllers' load.
+/// Also passes on what the `tool` workers report.
 fn observe_nodes(membership: &Membership, name: &str) {
     let (mut refusal_totals, mut refusals) = (BTreeMap::new(), VecDeque::new());
     loop {
@@ -301,6 +302,21 @@ fn observe_nodes(membership: &Membership, name: &str) {
         refusals.retain(|(time, _)| time.elapsed() < REFUSAL_WINDOW);
         load.refused_call_count = refusals.iter().map(|(_, count)| count).sum();
         membership.set_load(load);
+        if has_pools {
+            let tools = config
+                .topology
+                .iter_selected_nodes(|kind| kind == NodeKind::Worker { stage: Stage::Tool });
+            let read_count = |node: NodeSpec| {
+                std::fs::read_to_string(config.get_slots_path(&node.name))
+                    .ok()?
+                    .strip_suffix('\n')?
+                    .parse::<u64>()
+                    .ok()
+            };
+            if let Some(held_count) = tools.filter(|node| node.host == name).map(read_count).sum() {
+                membership.report_held_slots(held_count);
+            }
+        }
         membership.update_record(|record| record.ready_gateways = ready_gateways);
         std::thread::sleep(STATUS_INTERVAL);
     }

@@ -1,7 +1,9 @@
 //! `kiln worker`.
 
 use std::num::NonZeroU16;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use anyhow::Result;
 use kiln_agent::ConcurrencyLimit;
@@ -14,6 +16,8 @@ use kiln_worker::{AgentModel, Model, Settings, Subset, ToolModel};
 
 use super::{NodeArguments, NodeContext, agents, speech};
 use crate::{Application, ToolBackend};
+
+const SLOT_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -70,6 +74,26 @@ pub(super) fn start_worker_node(
     })
 }
 
+/// Keeps the number of slots that the worker may be using in the file at `path`, for the supervisor.
+fn report_held_slots(path: PathBuf, limit: ConcurrencyLimit) -> Result<()> {
+    let mut reported_count = None;
+    std::thread::Builder::new()
+        .name("slots".into())
+        .spawn(move || {
+            loop {
+                let count = limit.count_held_slots();
+                if reported_count != Some(count) {
+                    // The line break shows that a reader has the whole number.
+                    reported_count = std::fs::write(&path, format!("{count}\n"))
+                        .ok()
+                        .map(|()| count);
+                }
+                std::thread::sleep(SLOT_REPORT_INTERVAL);
+            }
+        })?;
+    Ok(())
+}
+
 /// Tells the supervisor that the worker has loaded its model, and serves it.
 pub(super) fn serve_model(
     context: &NodeContext,
@@ -114,6 +138,12 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
     );
     let agent_threads = agents::spawn_language_model_workers(&context, stage)?;
     if let Some(backend) = backend {
+        if config.hosts_path.is_some() && !config.settings.pools.is_empty() {
+            report_held_slots(
+                config.get_slots_path(&context.spec.name),
+                backend.max_in_flight.clone(),
+            )?;
+        }
         let toolbox = agents::build_toolbox_with(config, DEFAULT_AGENT, application, backend)?;
         let model = ToolModel::new(toolbox, node.handle())?;
         serve_model(&context, settings, node, model)?;
