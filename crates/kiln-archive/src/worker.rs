@@ -12,6 +12,8 @@ use crate::{Archive, Error, Request, Response};
 
 // Each kind of request has its own threads, so a lookup never queues behind writes.
 const PACK_THREAD_COUNT: usize = 4;
+/// Packs yield the CPU to appends, but still get a third as much on a busy machine.
+const PACK_NICENESS: i32 = 5;
 const S3_MANIFEST_THREAD_COUNT: usize = 32;
 /// More threads would only spin on the directory's lock.
 const DIRECTORY_MANIFEST_THREAD_COUNT: usize = 2;
@@ -60,9 +62,9 @@ impl ArchiveWorker {
             .name("archive-changes".to_owned())
             .spawn(move || announce_manifests(&archive, &stream, &announcements, &responder))?;
         Ok(Self {
-            packs: executor.spawn_pool("archive-pack", PACK_THREAD_COUNT)?,
-            manifests: executor.spawn_pool("archive-call", manifest_thread_count)?,
-            reads: executor.spawn_pool("archive-read", read_thread_count)?,
+            packs: executor.spawn_pool("archive-pack", PACK_THREAD_COUNT, PACK_NICENESS)?,
+            manifests: executor.spawn_pool("archive-call", manifest_thread_count, 0)?,
+            reads: executor.spawn_pool("archive-read", read_thread_count, 0)?,
             responses,
             uploader: executor.uploader.clone(),
         })
@@ -123,6 +125,7 @@ impl Executor {
         self: &Arc<Self>,
         name: &str,
         thread_count: usize,
+        niceness: i32,
     ) -> io::Result<Sender<(u64, Request)>> {
         let (sender, receiver) = unbounded();
         for _ in 0..thread_count {
@@ -130,6 +133,8 @@ impl Executor {
             thread::Builder::new()
                 .name(name.to_owned())
                 .spawn(move || {
+                    // On Linux this affects one thread. A refusal only costs latency.
+                    let _ = rustix::process::nice(niceness);
                     for (id, request) in receiver {
                         if let Some(result) = executor.execute(id, request).transpose() {
                             executor.responder.send_response(id, result);

@@ -22,6 +22,7 @@ mod reader;
 mod replica;
 mod run;
 mod stored_log;
+mod upload_order;
 mod wire;
 mod writer;
 
@@ -93,7 +94,7 @@ impl LogLength {
 /// Returns the slot that uploads a call's audio while that replica is healthy.
 #[inline]
 fn get_first_uploader(call_id: kiln_protocol::CallId) -> usize {
-    call_id.to_u128() as u32 as usize % REPLICA_COUNT
+    upload_order::UploadOrder::from_call_id(call_id).get_first_slot()
 }
 
 #[inline]

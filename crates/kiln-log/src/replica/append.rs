@@ -10,7 +10,7 @@ use super::orphans::Activity;
 use crate::run::{Payload, Run};
 use crate::stored_log::Rejection;
 use crate::wire::{AppendReply, BatchHeader, Body, CallState};
-use crate::{LoggedRecord, ProtocolError};
+use crate::{LoggedRecord, ProtocolError, get_first_uploader};
 
 /// The precision with which a replica knows the segment of a frame.
 const FRAMES_PER_MARK: u32 = 16;
@@ -36,14 +36,22 @@ impl Replica {
             if rejected.rejection == Rejection::Fenced {
                 reply.fenced_runs.push(rejected.index);
             } else if can_catch_up {
-                let blocks_quorum = header.is_retransmission()
-                    || (matches!(rejected.run.payload, Payload::TermStart(_))
-                        && !replica.is_group_busy(now)
-                        && !replica.yielding.is_behind(now));
-                let priority = if blocks_quorum {
-                    Priority::Urgent
-                } else {
-                    Priority::Live
+                // Unthrottled copies by a replica that lacks most calls would slow the quorum that it has.
+                let is_behind = replica.yielding.is_behind(now) && replica.peers.are_healthy(now);
+                let is_term_start = matches!(rejected.run.payload, Payload::TermStart(_));
+                let priority = match header.is_retransmission() {
+                    true if is_behind => Priority::Stalled,
+                    true => Priority::Urgent,
+                    false if is_term_start && !is_behind && !replica.is_group_busy(now) => {
+                        Priority::Urgent
+                    }
+                    false
+                        if get_first_uploader(rejected.run.call_id)
+                            == usize::from(replica.id.slot) =>
+                    {
+                        Priority::OwnUpload
+                    }
+                    false => Priority::Live,
                 };
                 replica.request_catch_up(rejected.run.call_id, priority, rejected.bytes, now);
             }

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::call_map::CallMap;
 use super::calls::Call;
+use crate::upload_order::{FULL_UPLOAD_SHARE, UploadOrder};
 use crate::wire::{ReadReply, SequenceRequest, StoredParts};
 use crate::{REPLICA_COUNT, get_first_uploader};
 
@@ -76,8 +77,12 @@ impl Rank {
 /// What a round of archiving depends on.
 pub(super) struct Conditions {
     pub part_interval: Duration,
-    /// Indexed by the slot that is first for a call.
-    pub ranks: [Rank; REPLICA_COUNT],
+    /// Indexed by a call's upload order.
+    pub ranks: [Rank; UploadOrder::COUNT],
+    /// Present if the replica is behind and its peers lag: the slot whose calls it uploads as far as it can.
+    pub helping_slot: Option<usize>,
+    /// A slow replica keeps fewer packs in flight, whose calls a peer may take over meanwhile.
+    pub upload_share: u32,
     pub is_group_busy: bool,
     /// Nothing is uploaded, so that the journal gets the whole disk.
     pub is_deferring: bool,
@@ -85,7 +90,7 @@ pub(super) struct Conditions {
 
 impl Conditions {
     pub fn get_rank(&self, call_id: CallId) -> Rank {
-        self.ranks[get_first_uploader(call_id)]
+        self.ranks[UploadOrder::from_call_id(call_id).index()]
     }
 }
 
@@ -162,7 +167,7 @@ impl Archiver {
     /// Returns `None` if the replica has no such call, or the lag does not show its own speed.
     pub fn get_upload_lag(&self) -> Option<Duration> {
         self.upload_lag
-            .filter(|_| !self.is_stalled() && !self.is_deferring)
+            .filter(|_| !self.is_failing && !self.is_deferring)
     }
 
     pub fn is_failing(&self) -> bool {
@@ -220,7 +225,14 @@ impl Archiver {
             let offset_ms = (FRAME_DURATION * due.frames.start).as_millis() as u64;
             (due.rank, due.call_id.unix_ms() + offset_ms)
         });
-        self.submit_due_calls(&due_calls, calls, now);
+        // A helper starts at the other end, so that it seldom uploads what a peer does.
+        let mut max_pack_count = (MAX_PACKS_IN_FLIGHT * conditions.upload_share as usize)
+            .div_ceil(FULL_UPLOAD_SHARE as usize);
+        if conditions.helping_slot.is_some() {
+            due_calls.reverse();
+            max_pack_count = 1;
+        }
+        self.submit_due_calls(&due_calls, calls, max_pack_count, now);
         backlog_calls
     }
 
@@ -247,6 +259,21 @@ impl Archiver {
                 follows_backlog,
             } = conditions.get_rank(call_id);
             self.has_backlog |= rank == 0 && log.has_evicted_data();
+            if conditions.helping_slot == Some(get_first_uploader(call_id)) {
+                let frames = log.archived_frame_count()..log.committed_length().frame_count;
+                let is_due = FRAME_DURATION * frames.len() as u32 >= part_interval;
+                if is_due
+                    && !call.is_archiving
+                    && call.is_committing(now)
+                    && !log.has_evicted_data()
+                {
+                    due_calls.push(DueCall {
+                        call_id,
+                        rank,
+                        frames,
+                    });
+                }
+            }
             if follows_backlog {
                 continue;
             }
@@ -282,7 +309,13 @@ impl Archiver {
         (due_calls, backlog_calls)
     }
 
-    fn submit_due_calls(&mut self, due_calls: &[DueCall], calls: &mut CallMap, now: Timestamp) {
+    fn submit_due_calls(
+        &mut self,
+        due_calls: &[DueCall],
+        calls: &mut CallMap,
+        max_pack_count: usize,
+        now: Timestamp,
+    ) {
         let mut pack_count = self.count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
         let (mut parts, mut notice, mut pack_bytes) = (Vec::new(), StoredParts::default(), 0);
         for &DueCall {
@@ -302,7 +335,7 @@ impl Archiver {
                     self.submit_manifest(call_id, call);
                 }
             } else if has_part && is_confirmed {
-                if pack_count < MAX_PACKS_IN_FLIGHT {
+                if pack_count < max_pack_count {
                     call.is_archiving = true;
                     call.submitted_end = resident_frames.end;
                     let mut blocks = call.log.frames.share_range(resident_frames.clone());

@@ -9,8 +9,11 @@ use super::archiver::{ArchiveJob, Conditions, Rank};
 use super::backlog::{MAX_LOADED_CALLS, compute_span_bytes};
 use super::catch_up::Priority;
 use super::{Phase, Replica};
-use crate::REPLICA_COUNT;
+use crate::upload_order::UploadOrder;
 use crate::wire::{Body, CallIds, StoredParts};
+
+/// Multiplies `max_resident_ms` while the archive works.
+const WORKING_ARCHIVE_RESIDENCE_FACTOR: u32 = 3;
 
 impl Replica {
     /// Returns the next request for the archive, with its id. Each one needs a response.
@@ -91,15 +94,27 @@ impl Replica {
     pub(super) fn archive_due_calls(&mut self, now: Timestamp) {
         self.statistics.archive_errors += u64::from(self.archiver.poll_timeout_error(now));
         let usage = self.disk.journals.usage();
+        let part_interval = Duration::from_millis(self.settings.part_interval_ms);
+        let is_yielding = self.yielding.is_behind(now);
         let conditions = Conditions {
             is_deferring: !(self.upload_backoff).try_resume(self.disk.is_behind(now), now)
                 && !self.archiver.is_remote
                 && usage.used_bytes < usage.quota_bytes / 4 * 3,
-            part_interval: Duration::from_millis(self.settings.part_interval_ms),
-            ranks: match self.yielding.is_yielding_uploads(now) {
-                true => [Rank::YIELDING; REPLICA_COUNT],
-                false => std::array::from_fn(|first_slot| self.peers.compute_rank(first_slot, now)),
+            part_interval,
+            ranks: match is_yielding {
+                true => [Rank::YIELDING; UploadOrder::COUNT],
+                false => UploadOrder::build_table(|order| {
+                    self.peers
+                        .compute_rank(order, self.yielding.upload_share(), now)
+                }),
             },
+            helping_slot: (is_yielding
+                && self
+                    .peers
+                    .iter_upload_lags(now)
+                    .any(|lag| lag > part_interval * 3 / 2))
+            .then_some(self.id.slot.into()),
+            upload_share: self.yielding.upload_share(),
             is_group_busy: self.is_group_busy(now),
         };
         let backlog_calls = self
@@ -110,15 +125,25 @@ impl Replica {
 
         let requested_calls = self.loader.list_requested_calls();
         let span_bytes = compute_span_bytes(&self.calls);
+        let has_peer_backlog = self.peers.has_backlog(now);
         let mut selections = Vec::new();
         self.calls.evict_calls(|call_id, call| {
             let mut max_resident_count = self.settings.get_max_resident_frame_count();
             let rank = conditions.get_rank(call_id);
             if self.archiver.is_failing() || rank.follows_backlog {
                 call.loaded_end = 0;
-            } else if rank.index == 0 {
-                // Only the uploader would have to read the frames back, so it gets its peers' share.
-                max_resident_count *= REPLICA_COUNT as u32;
+            }
+            // A replica that reads frames back from its disk uploads, and serves its peers, much more slowly.
+            let has_outage = match rank.index {
+                0 => self.archiver.is_failing(),
+                _ => self.archiver.is_stalled() || has_peer_backlog,
+            };
+            if !has_outage {
+                max_resident_count *= WORKING_ARCHIVE_RESIDENCE_FACTOR;
+            }
+            // So a call that waits for its upload needs no lookup of its manifest.
+            if call.is_committing(now) && call.is_known_unarchived(now) {
+                call.unarchived_at = Some(now);
             }
             if !requested_calls.contains(&call_id) {
                 call.evict_backlog(max_resident_count, span_bytes, &mut self.disk, now);

@@ -27,6 +27,9 @@ const MAX_REMEMBERED_ARCHIVED_CALLS: usize = 1 << 16;
 /// After this long without news of a call's parts, peers may have archived it and an operator may
 /// have erased it, so an upload first looks for its manifest.
 const TOMBSTONE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const COMMIT_ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Two seconds of frames. A writer with more has probably lost its quorum.
+const MAX_UNCOMMITTED_ENTRIES: u32 = 100;
 
 pub(super) struct Call {
     pub log: StoredLog,
@@ -77,6 +80,17 @@ impl Call {
             summary: Bytes::new(),
             summarized_record_count: 0,
         })
+    }
+
+    /// Whether a writer is appending to this replica's log of the call, with a quorum.
+    pub fn is_committing(&self, now: Timestamp) -> bool {
+        !self.log.is_closed()
+            && now < self.idle_state.1 + COMMIT_ACTIVITY_TIMEOUT
+            && self
+                .log
+                .entry_count()
+                .saturating_sub(self.log.committed_count())
+                < MAX_UNCOMMITTED_ENTRIES
     }
 
     pub fn is_known_unarchived(&self, now: Timestamp) -> bool {

@@ -39,10 +39,22 @@ const MAX_BUFFERED_RUN_BYTES: usize = 128 << 10;
 pub(super) enum Priority {
     /// The call has no quorum without this replica. Not throttled.
     Urgent,
+    /// The call's writer is retransmitting, although both peers are healthy.
+    Stalled,
+    /// Like `Live`, and this replica can then upload the call for its peers.
+    OwnUpload,
     /// A writer is appending to the call.
     Live,
     Idle,
 }
+
+const PRIORITIES: [Priority; 5] = [
+    Priority::Urgent,
+    Priority::Stalled,
+    Priority::OwnUpload,
+    Priority::Live,
+    Priority::Idle,
+];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -78,7 +90,7 @@ struct Job {
 pub(super) struct CatchUp {
     jobs: FxHashMap<CallId, Job>,
     /// Indexed by priority. An entry whose job is no longer queued is skipped.
-    queues: [VecDeque<CallId>; 3],
+    queues: [VecDeque<CallId>; PRIORITIES.len()],
     fetching_count: usize,
     /// When each peer last answered a fetch.
     replied_at: [Timestamp; PEER_COUNT],
@@ -177,7 +189,7 @@ impl Replica {
             queue.push_back(call_id);
         }
         // The peers will have the runs that arrive while a throttled job is still queued.
-        let is_needed = job.stage != Stage::Queued || priority == Priority::Urgent;
+        let is_needed = job.stage != Stage::Queued || priority <= Priority::Stalled;
         if is_needed && job.buffered_runs.len() + rejected_run.len() <= MAX_BUFFERED_RUN_BYTES {
             job.buffered_runs.extend_from_slice(rejected_run);
         }
@@ -189,7 +201,7 @@ impl Replica {
         let max_throttled_count = (self.catch_up.reply_bytes)
             .map_or(0, |bytes| MAX_THROTTLED_REPLY_BYTES / bytes)
             .clamp(4, MAX_THROTTLED_JOBS);
-        for priority in [Priority::Urgent, Priority::Live, Priority::Idle] {
+        for priority in PRIORITIES {
             let max_job_count = match priority {
                 _ if usage.backlog_bytes >= usage.max_backlog_bytes / 2 => 0,
                 Priority::Urgent => MAX_URGENT_JOBS,

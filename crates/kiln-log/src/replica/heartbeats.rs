@@ -170,8 +170,12 @@ impl Replica {
             self.yielding = Default::default();
         }
         let part_interval = Duration::from_millis(self.settings.part_interval_ms);
-        let lags = (self.archiver.get_upload_lag()).zip(self.peers.find_lowest_upload_lag(now));
-        self.yielding.record_upload_lags(lags, part_interval, now);
+        self.yielding.balance_uploads(
+            self.archiver.get_upload_lag(),
+            self.peers.iter_upload_lags(now),
+            part_interval,
+            now,
+        );
     }
 
     pub(super) fn send_heartbeats(&mut self, now: Timestamp) {
@@ -239,7 +243,8 @@ impl Replica {
                 .then_some(true),
             agent_audio_timeout_ms: Some(self.compute_agent_audio_timeout_ms()),
             is_deferring_uploads: self.archiver.is_deferring.then_some(true),
-            is_yielding_uploads: self.yielding.is_yielding_uploads(now).then_some(true),
+            is_yielding_uploads: self.yielding.is_behind(now).then_some(true),
+            upload_share: Some(self.yielding.upload_share()),
             upload_lag_ms: None,
             group: self.id.group.into(),
             slot: self.id.slot.into(),

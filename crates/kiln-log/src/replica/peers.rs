@@ -8,6 +8,7 @@ use kiln_protocol::{ConnectionId, Timestamp};
 use super::PEER_COUNT;
 use super::archiver::Rank;
 use crate::fragments::Assembler;
+use crate::upload_order::UploadOrder;
 use crate::wire::ReplicaStatus;
 use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
 
@@ -148,10 +149,16 @@ impl Peers {
         self.links.iter().any(|peer| peer.is_archiving(now))
     }
 
-    pub(super) fn find_lowest_upload_lag(&self, now: Timestamp) -> Option<Duration> {
-        let peers = self.links.iter().filter(|peer| peer.is_archiving(now));
-        let lag_ms = peers.filter_map(|peer| peer.status.upload_lag_ms).min()?;
-        Some(Duration::from_millis(lag_ms.into()))
+    pub(super) fn iter_upload_lags(
+        &self,
+        now: Timestamp,
+    ) -> impl Iterator<Item = Duration> + Clone {
+        let peers = self.links.iter().filter(move |peer| peer.is_archiving(now));
+        peers.filter_map(|peer| Some(Duration::from_millis(peer.status.upload_lag_ms?.into())))
+    }
+
+    pub(super) fn has_backlog(&self, now: Timestamp) -> bool {
+        (self.iter_reachable(now)).any(|peer| peer.status.is_uploading_backlog)
     }
 
     pub(super) fn count_reachable(&self, now: Timestamp) -> usize {
@@ -174,13 +181,15 @@ impl Peers {
         Some(witness.status.incarnation)
     }
 
-    /// Ranks this replica behind the archiving peers from `first_slot` up to its own, cyclically.
-    pub(super) fn compute_rank(&self, first_slot: usize, now: Timestamp) -> Rank {
-        let compute_distance =
-            |slot: u8| (usize::from(slot) + REPLICA_COUNT - first_slot) % REPLICA_COUNT;
-        let mut earlier_peers = self.links.iter().filter(|peer| {
-            compute_distance(peer.slot) < compute_distance(self.own_id.slot)
-                && peer.is_archiving(now)
+    /// Ranks this replica behind the archiving peers that precede it in `order`.
+    pub(super) fn compute_rank(&self, order: UploadOrder, own_share: u32, now: Timestamp) -> Rank {
+        let mut shares = [own_share; REPLICA_COUNT];
+        (self.links.iter())
+            .for_each(|peer| shares[usize::from(peer.slot)] = peer.status.upload_share());
+        let slots = order.list_slots(shares);
+        let find_position = |slot: u8| slots.iter().position(|&other| other == usize::from(slot));
+        let mut earlier_peers = (self.links.iter()).filter(|peer| {
+            find_position(peer.slot) < find_position(self.own_id.slot) && peer.is_archiving(now)
         });
         Rank {
             index: earlier_peers.clone().count() as u32,

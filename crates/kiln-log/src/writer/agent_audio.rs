@@ -7,14 +7,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
 use kiln_protocol::frame::{AgentFrame, SentFrame};
+use kiln_protocol::{CallId, Timestamp};
 
 use super::group::{Group, Link, Outbox};
 use super::{AgentAudioCopies, Call, CallHandle, CallKey, Writer, find_call};
+use crate::REPLICA_COUNT;
 use crate::chunk::{Chunk, ChunkId, MAX_CHUNK_AGE};
+use crate::upload_order::UploadOrder;
 use crate::wire::AGENT_AUDIO_TAG;
-use crate::{REPLICA_COUNT, get_first_uploader};
 
 /// Fewer frames wait for more of their call, until the next [`SEAL_INTERVAL`].
 const MIN_CHUNK_FRAMES: usize = 10;
@@ -57,11 +58,26 @@ pub(super) struct CallAudio {
     last_chunk_number: Option<u32>,
 }
 
+struct Targets([SlotMask; UploadOrder::COUNT]);
+
+impl Default for Targets {
+    fn default() -> Self {
+        Self([0; UploadOrder::COUNT])
+    }
+}
+
+impl Targets {
+    #[inline]
+    fn get_slots(&self, call_id: CallId) -> SlotMask {
+        self.0[UploadOrder::from_call_id(call_id).index()]
+    }
+}
+
 /// Where a group gets agent audio.
 #[derive(Default)]
 pub(super) struct AudioRoutes {
-    /// By a call's first uploader, the replicas that get its chunks. Empty if its audio is attached.
-    targets: [SlotMask; REPLICA_COUNT],
+    /// By a call's upload order, the replicas that get its chunks. Empty if its audio is attached.
+    targets: Targets,
     /// The replicas that must confirm a chunk. The others learn of its part when they catch up.
     answering_slots: SlotMask,
     confirmation_timeout: Duration,
@@ -102,9 +118,11 @@ impl Group {
         {
             routes.attach_after = now + routes.confirmation_timeout;
         }
-        routes.targets = std::array::from_fn(|first_slot| {
-            let mut uploaders = (first_slot..first_slot + REPLICA_COUNT)
-                .map(|index| index % REPLICA_COUNT)
+        let shares = links.map(|link| link.map_or(0, |link| link.status().upload_share()));
+        routes.targets.0 = UploadOrder::build_table(|order| {
+            let mut uploaders = order
+                .list_slots(shares)
+                .into_iter()
                 .filter(|&slot| links[slot].is_some_and(|link| link.status().is_archiving()));
             let uploader = uploaders
                 .next()
@@ -180,7 +198,7 @@ impl Writer {
             audio: frame.audio,
         });
         let group = &self.groups[usize::from(*group_index)];
-        let has_uploader = group.audio_routes.targets[get_first_uploader(tail.call_id)] != 0;
+        let has_uploader = group.audio_routes.targets.get_slots(tail.call_id) != 0;
         let is_disk_exhausted = || group.is_disk_exhausted(self.now);
         if has_uploader && (copies == AgentAudioCopies::Uploader || is_disk_exhausted()) {
             audio.unsent_frames.extend(frames);
@@ -211,7 +229,7 @@ impl Writer {
         let bytes = Chunk::encode(tail.call_id, id, &call.audio.unsent_frames);
         call.audio.unsent_frames.clear();
         let group = &mut self.groups[usize::from(call.group_index)];
-        let slots = group.audio_routes.targets[get_first_uploader(tail.call_id)];
+        let slots = group.audio_routes.targets.get_slots(tail.call_id);
         // The route may have ended since the frames were buffered.
         let slots = if slots == 0 { SlotMask::MAX } else { slots };
         group.push_chunk(slots, &bytes, &mut self.outbox);

@@ -98,9 +98,11 @@ pub struct Cluster {
     /// The shortest time between two packs, of any replicas.
     pub pack_interval: Duration,
     next_pack_at: Timestamp,
+    max_resident_ms: [u32; 2],
     /// Limits the rate of each replica's uploads.
     pub upload_time_per_frame: [Duration; 3],
     uploading_until: [Timestamp; 3],
+    pub manifest_lookup_count: usize,
     /// The archive answers no request of this slot.
     pub hung_archive_slot: Option<usize>,
     pub is_archive_paused: bool,
@@ -120,7 +122,17 @@ impl Cluster {
     }
 
     pub fn start_with_disks(seed: u64, create_disk: fn() -> MemoryDisk) -> Self {
+        Self::start_with_residence(seed, create_disk, [0, 6000])
+    }
+
+    /// Each start of a replica draws one of `max_resident_ms`.
+    pub fn start_with_residence(
+        seed: u64,
+        create_disk: fn() -> MemoryDisk,
+        max_resident_ms: [u32; 2],
+    ) -> Self {
         let mut cluster = Self {
+            max_resident_ms,
             now: Timestamp::ZERO,
             rng: StdRng::seed_from_u64(seed),
             network: Network::default(),
@@ -138,6 +150,7 @@ impl Cluster {
             next_pack_at: Timestamp::ZERO,
             upload_time_per_frame: [Duration::ZERO; 3],
             uploading_until: [Timestamp::ZERO; 3],
+            manifest_lookup_count: 0,
             hung_archive_slot: None,
             is_archive_paused: false,
             max_delay_ms: 0,
@@ -170,7 +183,7 @@ impl Cluster {
             let settings = ReplicaSettings {
                 part_interval_ms: 1500,
                 checkpoint_interval_ms: 4000,
-                max_resident_ms: [0, 6000][self.rng.random_range(0..2)],
+                max_resident_ms: self.max_resident_ms[self.rng.random_range(0..2)],
                 orphan_timeout_ms: 2000,
                 ..Default::default()
             };
@@ -501,6 +514,8 @@ impl Cluster {
                     operation
                 }
                 ArchiveOperation::Execute(request) => {
+                    self.manifest_lookup_count +=
+                        usize::from(matches!(request, Request::HasManifest(_)));
                     if let Request::PutPack { parts } = &request {
                         self.next_pack_at = self.now + self.pack_interval;
                         if let Some(slot) = slot {
