@@ -26,6 +26,7 @@ const FAILURE_RATE_LIFETIME: Duration = Duration::from_secs(25);
 impl Pool {
     /// Records a message whose `round_trip` is known if the worker echoes the controller's clock.
     pub fn record_message(&mut self, index: usize, round_trip: Option<Duration>, now: Timestamp) {
+        self.metrics.received_message_count += 1;
         let worker = &mut self.workers[index];
         let silence = now - std::mem::replace(&mut worker.last_heard_at, now);
         worker.expected_since = (worker.in_flight_count > 0).then_some(now);

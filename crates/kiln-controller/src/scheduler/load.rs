@@ -111,6 +111,9 @@ impl Scheduler {
                 ("requests_fenced", metrics.fenced_count),
                 ("slow_worker_penalties", metrics.penalty_count),
                 ("worker_timeouts", metrics.unresponsive_count),
+                ("worker_messages_sent", metrics.sent_message_count),
+                ("worker_messages_received", metrics.received_message_count),
+                ("worker_probes", metrics.probe_count),
             ];
             status
                 .counters

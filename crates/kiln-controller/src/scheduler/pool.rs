@@ -47,6 +47,9 @@ pub(super) struct PoolMetrics {
     pub fenced_count: u64,
     pub penalty_count: u64,
     pub unresponsive_count: u64,
+    pub sent_message_count: u64,
+    pub received_message_count: u64,
+    pub probe_count: u64,
     pub first_response: Histogram,
 }
 
@@ -241,6 +244,8 @@ impl Pool {
         self.unflushed.retain(|index| {
             let worker = &mut self.workers[*index];
             if worker.flush_at <= now {
+                self.metrics.sent_message_count += 1;
+                self.metrics.probe_count += u64::from(worker.batch.requests_load);
                 worker.flush_batch(now, outputs);
             }
             next_flush_at = next_flush_at.min(worker.flush_at);
