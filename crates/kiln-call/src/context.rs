@@ -58,6 +58,8 @@ pub struct LoadHint {
     pub min_speculation_confidence: f32,
     /// Synthesize only for final transcripts.
     pub is_tts_saturated: bool,
+    /// An interrupted reply would have to wait for a `tts` slot.
+    pub has_tts_backlog: bool,
     /// The time that the `asr` workers declare for a final. It raises `final_timeout_ms`.
     pub asr_compute_ms: u32,
 }

@@ -13,7 +13,7 @@ use crate::line::Line;
 use crate::timing::{to_duration, to_frame_count};
 use crate::{Context, Output, PromptKind, Receipt};
 
-/// An interrupted reply has this long to continue under the new owner before a filler plays.
+/// An interrupted reply has this long to continue under the new owner before a filler plays, unless `tts` is full.
 const REPLY_RESTART_MS: u32 = 400;
 
 /// A new owner replays at most this much unconfirmed silence.
@@ -210,7 +210,8 @@ impl Call {
             }
         }
         // The previous owner may have been about to play a filler.
-        let restart_ms = REPLY_RESTART_MS * u32::from(self.has_unfinished_speech());
+        let restart_ms = REPLY_RESTART_MS
+            * u32::from(self.has_unfinished_speech() && !context.load.has_tts_backlog);
         self.silence.counted_from =
             context.now + to_duration(restart_ms) - self.silence.get_filler_delay(context);
         self.playout.rewind(0, context);

@@ -86,6 +86,25 @@ fn crash_inside_a_word_or_a_reply_loses_and_repeats_no_word() {
 }
 
 #[test]
+fn interrupted_reply_gets_a_filler_at_once_only_if_tts_has_a_backlog() {
+    for has_tts_backlog in [false, true] {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence("the floor is ruined");
+        session.wait_for_agent();
+        session.send_silence(1_400);
+        session.host.context.load.has_tts_backlog = has_tts_backlog;
+        session.host.take_over(true, false);
+        session.send_silence(100);
+        assert_eq!(
+            session.host.context.metrics.fillers,
+            u64::from(has_tts_backlog)
+        );
+        session.wait_for_words("else?");
+        session.finish_call();
+    }
+}
+
+#[test]
 fn crash_after_a_hang_up_in_the_hold_pays_nothing() {
     for (pause_ms, has_objection) in [(0, false), (0, true), (1_000, false), (1_000, true)] {
         for delay_ms in (0..600).step_by(15) {

@@ -16,6 +16,8 @@ const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
 /// A worker reports its event loop only with its responses, so after this silence the loop is idle.
 const MAX_LOOP_SAMPLE_AGE: Duration = Duration::from_secs(1);
+/// A silent worker has returned once it answers within this time.
+const MAX_RETURN_DELAY: Duration = Duration::from_millis(300);
 /// The weight of one result in the pool's failure rate.
 const RESULT_WEIGHT: f64 = 0.1;
 /// Above this failure rate, avoiding workers has not helped, so their dependency is at fault.
@@ -30,7 +32,9 @@ impl Pool {
         let worker = &mut self.workers[index];
         let silence = now - std::mem::replace(&mut worker.last_heard_at, now);
         worker.expected_since = (worker.in_flight_count > 0).then_some(now);
-        (worker.is_overdue, worker.is_silent, worker.probed_at) = (false, false, None);
+        // A worker that returns from a long pause answers old messages first, and may stall again.
+        worker.is_silent &= round_trip > Some(MAX_RETURN_DELAY);
+        (worker.is_overdue, worker.probed_at) = (false, None);
         worker.is_link_late = round_trip > Some(MAX_LINK_DELAY);
         let heartbeat = Heartbeat {
             idle_interval: Duration::ZERO,

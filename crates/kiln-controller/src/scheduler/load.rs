@@ -86,6 +86,7 @@ impl Scheduler {
                 .latency
                 .compute_time
                 .map_or(0, |time| time.as_millis() as u32),
+            has_tts_backlog: !self.pools[Stage::Tts as usize].deferred_jobs.is_empty(),
             is_tts_saturated: tts >= TTS_SATURATED_UTILIZATION,
         }
     }

@@ -261,11 +261,18 @@ impl Pool {
     pub fn can_hedge(&self, settings: &SchedulerSettings, now: Timestamp) -> bool {
         let is_playout_waiting = (self.deferred_jobs.first())
             .is_some_and(|(latest_start, _)| *latest_start <= now + MAX_PLAYOUT_GAP);
+        // A guess saves more time than a hedge, so hedges must not raise the load that limits guesses.
+        let max_utilization = match self.stage {
+            Stage::Reasoning => {
+                (settings.hedge_max_utilization).min(settings.speculation_max_utilization)
+            }
+            _ => settings.hedge_max_utilization,
+        };
         self.hedge_tokens >= 1.0
             && !is_playout_waiting
             && (self.refused_at).is_none_or(|time| now - time >= HEDGE_PAUSE)
             && self.latency.compute_time.is_none()
-            && self.is_below(settings.hedge_max_utilization)
+            && self.is_below(max_utilization)
     }
 
     /// Returns whether this controller will soon need the load of workers that it believes idle.

@@ -564,6 +564,45 @@ fn full_worker_is_preferred_to_an_idle_one_that_froze_with_another() {
 }
 
 #[test]
+fn worker_that_returns_from_a_pause_gets_no_request_until_it_answers_in_time() {
+    let mut fixture = Fixture::new(Stage::Tts, 2, SchedulerSettings::default());
+    fixture.paused_workers = vec![0];
+    assert_eq!(fixture.dispatch_request(0).worker, 0);
+    let paused_at = fixture.now;
+    fixture.advance_time(600);
+    let message = FromWorker {
+        load: Some(fixture.build_load()),
+        echoed_clock_us: Some(paused_at.as_micros()),
+        ..Default::default()
+    };
+    (fixture.scheduler)
+        .handle_message(
+            ConnectionId::new(0, 0),
+            message.encode_to_vec().into(),
+            fixture.now,
+        )
+        .unwrap();
+    assert!((1..6).all(|request_id| fixture.dispatch_request(request_id).worker == 1));
+    fixture.send_message(0, fixture.build_load(), Vec::new());
+    assert_eq!(fixture.dispatch_request(6).worker, 0);
+}
+
+#[test]
+fn reasoning_hedges_stop_below_the_load_that_limits_guesses() {
+    for (stage, expected) in [(Stage::Reasoning, false), (Stage::Tts, true)] {
+        let mut fixture = Fixture::new(stage, 3, SchedulerSettings::default());
+        fixture.run_iteration();
+        let pool = &mut fixture.scheduler.pools[stage as usize];
+        pool.add_hedge_tokens(1.0);
+        pool.add_in_flight(0, 8);
+        assert_eq!(
+            pool.can_hedge(&SchedulerSettings::default(), fixture.now),
+            expected
+        );
+    }
+}
+
+#[test]
 fn asr_streams_fill_one_local_worker_first_but_a_replay_avoids_it() {
     let mut fixture = Fixture::new(Stage::Asr, 4, SchedulerSettings::default());
     for worker in 0..4 {
