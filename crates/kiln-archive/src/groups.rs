@@ -9,7 +9,7 @@ use crate::envelope::encode_envelope;
 use crate::error::allow_missing;
 use crate::{Archive, Error};
 
-const GROUPS: &str = "groups";
+pub(crate) const GROUPS: &str = "groups";
 /// The latest version is found with two listings of one page each.
 const VERSIONS_PER_PREFIX: u64 = 1000;
 

@@ -10,6 +10,7 @@ use crate::documents::DOCUMENTS;
 use crate::envelope::retry_corrupt;
 use crate::erasure::MAX_CONCURRENT_PACKS;
 use crate::error::allow_missing;
+use crate::groups::GROUPS;
 use crate::identity::ID_PATH;
 use crate::large_object::STAGING_PATH;
 use crate::manifest::{CALLS, build_manifest_path};
@@ -167,7 +168,8 @@ impl Archive {
     fn verify_envelopes(&self, collection: Path, report: &mut Verification) -> Result<(), Error> {
         let has_documents = collection.as_ref() == DOCUMENTS;
         let has_copies = collection.as_ref() == ENTRY_COPIES;
-        let is_consecutive = !has_documents && !has_copies && collection.as_ref() != SLOTS;
+        let is_consecutive =
+            !has_documents && !has_copies && ![SLOTS, GROUPS].contains(&collection.as_ref());
         let mut prefixes = vec![collection];
         while !prefixes.is_empty() {
             let batch = prefixes.split_off(prefixes.len().saturating_sub(BATCH_SIZE));

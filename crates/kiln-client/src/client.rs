@@ -66,6 +66,8 @@ pub struct Client<Id> {
     gateway_report: Option<GatewayReport>,
     /// The log groups in which some live controller has a quorum.
     quorum_group_mask: u64,
+    /// By bit, when a group that has just formed enters that mask.
+    group_due_times: [Timestamp; u64::BITS as usize],
     /// The stages of which some live controller reaches a worker.
     stage_mask: u32,
     /// When the backlogs that have been started would end at their rate limit.
@@ -97,6 +99,7 @@ impl<Id: Copy + Eq> Client<Id> {
             next_report_at: Timestamp::ZERO,
             gateway_report: None,
             quorum_group_mask: 0,
+            group_due_times: [Timestamp::ZERO; _],
             stage_mask: 0,
             backlog_ends_at: Timestamp::ZERO,
         }

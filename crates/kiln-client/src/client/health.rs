@@ -16,6 +16,8 @@ use crate::connection::Connection;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer `Downlink.idle_interval_ms` would hide a silent controller.
 const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(200);
+/// Controllers learn of a new log group at different times, within this one.
+const NEW_GROUP_DELAY: Duration = Duration::from_secs(5);
 
 impl<Id: Copy + Eq> Client<Id> {
     /// The monitor of the links to the controllers.
@@ -164,8 +166,15 @@ impl<Id: Copy + Eq> Client<Id> {
             return;
         }
         self.next_report_at = now + REPORT_INTERVAL;
-        self.quorum_group_mask = (self.iter_live_connections())
+        let group_mask = (self.iter_live_connections())
             .fold(0, |mask, connection| mask | connection.quorum_group_mask);
+        self.quorum_group_mask = 0;
+        for (bit, due_at) in self.group_due_times.iter_mut().enumerate() {
+            if group_mask != 0 && group_mask >> bit & 1 == 0 {
+                *due_at = now + NEW_GROUP_DELAY;
+            }
+            self.quorum_group_mask |= u64::from(now >= *due_at) << bit & group_mask;
+        }
         self.stage_mask =
             (self.iter_live_connections()).fold(0, |mask, connection| mask | connection.stage_mask);
         let loads: Vec<(usize, Load)> = (self.connections.iter())

@@ -318,6 +318,26 @@ fn stalled_calls_resume_soon_after_an_outage_of_their_log_group_alone() {
 }
 
 #[test]
+fn controller_that_lacks_a_new_log_group_is_suspected_only_after_seconds() {
+    let mut harness = Harness::new(2, 10);
+    (harness.controllers.iter_mut())
+        .for_each(|controller| controller.quorum_group_mask = Some(0b01));
+    let calls = harness.open_calls(10);
+    harness.send_audio(&calls, 50);
+    harness.controllers[0].quorum_group_mask = Some(0b11);
+    harness.send_audio(&calls, 200);
+    let get_states =
+        |harness: &mut Harness| [0, 1].map(|index| harness.client.link_monitor().get_state(index));
+    let [healthy, state] = get_states(&mut harness);
+    assert_eq!(
+        (state, harness.client.metrics().failover_count),
+        (healthy, 0)
+    );
+    harness.send_audio(&calls, 300);
+    assert!(get_states(&mut harness)[1] > healthy);
+}
+
+#[test]
 fn source_delivers_its_frames_soon_after_a_long_block_of_the_uplink() {
     let settings = kiln_client::ClientSettings {
         resume_timeout: RESUME_TIMEOUT * 6,

@@ -230,6 +230,13 @@ impl Worker {
     /// Saves the state, and deletes the journals of the replicas that are done.
     fn update_disk(&mut self) -> io::Result<()> {
         let own_groups = self.planner.list_own_groups(&self.state.table);
+        if self.saved_state != self.state {
+            self.state.save(&self.directory)?;
+            if self.saved_state.indexes != self.state.indexes {
+                tracing::info!(?own_groups, "the host's log groups have changed");
+            }
+            self.saved_state.clone_from(&self.state);
+        }
         for entry in fs::read_dir(&self.directory)? {
             let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
             let group = name
@@ -238,17 +245,9 @@ impl Worker {
             if group.is_some_and(|group| {
                 has_formed(&self.state.table, group) && !own_groups.contains(&group)
             }) {
-                fs::remove_dir_all(path)?;
+                // The exiting replica may create a file meanwhile.
+                fs::remove_dir_all(&path).or_else(|_| fs::remove_dir_all(&path))?;
             }
-        }
-        if self.saved_state != self.state {
-            self.state.save(&self.directory)?;
-            tracing::info!(
-                version = self.state.table.version,
-                ?own_groups,
-                "the log groups have changed"
-            );
-            self.saved_state.clone_from(&self.state);
         }
         Ok(())
     }

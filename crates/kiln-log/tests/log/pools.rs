@@ -267,6 +267,10 @@ impl Pool {
             .for_each(|id| self.request_departure(id, 600));
         self.wait_until(|pool| pool.hosts.is_empty());
         assert_eq!(self.read_table().groups, []);
+        assert_eq!(
+            self.reader.archive().verify(0).unwrap().problems,
+            BTreeMap::new()
+        );
     }
 }
 
