@@ -17,4 +17,7 @@ pub use budget::{
 };
 pub use cpu::{CpuBudget, CpuPlan, LoopMeter, LoopSample, MachineSample, QuotaSample};
 pub use monitor::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, MAX_LINK_DELAY};
-pub use placement::{Affinity, Candidate, LOAD_MARGIN, Load, MOVE_DELAY, Purpose, place_call};
+pub use placement::{
+    Affinity, Candidate, LOAD_MARGIN, Load, MOVE_DELAY, Purpose, compute_failover_weights,
+    place_call,
+};

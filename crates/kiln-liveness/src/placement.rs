@@ -168,7 +168,7 @@ pub fn place_call(
     candidates.retain(|candidate| candidate.state <= worst_state);
     let weights = match purpose {
         Purpose::NewCall => compute_new_call_weights(&candidates),
-        Purpose::Failover => compute_failover_weights(&candidates),
+        Purpose::Failover => compute_failover_weights(candidates.iter().map(|other| other.load)),
         _ => compute_headroom_weights(&candidates),
     };
     let distribution = WeightedIndex::new(weights).expect("some weight is positive");
@@ -184,8 +184,8 @@ fn compute_headroom_weights(candidates: &[Candidate]) -> Vec<f64> {
     Vec::from_iter(loads.map(|load| compute_weight(load, MIN_HEADROOM_SHARE)))
 }
 
-fn compute_failover_weights(candidates: &[Candidate]) -> Vec<f64> {
-    let loads = candidates.iter().map(|candidate| candidate.load);
+/// Returns the positive weights by which the nodes with `loads` share a lost node's calls.
+pub fn compute_failover_weights(loads: impl Iterator<Item = Load> + Clone) -> Vec<f64> {
     let mut limits = Vec::from_iter(
         loads
             .clone()

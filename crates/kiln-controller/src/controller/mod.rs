@@ -244,6 +244,7 @@ impl Controller {
         }
         if self.clients.poll_client_loss() || now >= self.next_scan_at {
             self.next_scan_at = now + SCAN_INTERVAL;
+            self.writer.set_load(self.report_load(), now);
             self.check_gateways();
             self.advance_hang_ups();
             self.advance_drain();

@@ -87,6 +87,9 @@ impl Replica {
             self.announce_status(now);
             self.writers.add_link(connection, hello.writer_id, now);
         }
+        if let (Some(call_count), Some(limit)) = (hello.call_count, hello.call_limit) {
+            (self.writers).record_load(connection, kiln_liveness::Load { call_count, limit });
+        }
         if let Some(count) = hello.unanswered_count {
             self.writers.record_unanswered_count(connection, count, now);
         }

@@ -87,6 +87,7 @@ impl Replica {
                 && call.is_trusted
                 && !call.log.is_close_committed()
         });
+        let adopters = self.writers.list_adopters();
         let mut reports: BTreeMap<ConnectionId, Vec<CallId>> = BTreeMap::new();
         for call_id in orphans.map(|(&call_id, _)| call_id).collect::<Vec<_>>() {
             let Some(activity) = self.calls.get_mut(&call_id).map(|call| &mut call.activity) else {
@@ -104,8 +105,7 @@ impl Replica {
             if self.yielding.is_behind(now) {
                 continue;
             }
-            if let Some(connection) = self
-                .writers
+            if let Some(connection) = adopters
                 .choose_writer(call_id.to_u128() ^ u128::from(report_count / REPORTS_PER_WRITER))
             {
                 reports.entry(connection).or_default().push(call_id);

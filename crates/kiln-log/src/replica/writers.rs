@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_liveness::{Heartbeat, LinkMonitor, LinkState};
+use kiln_liveness::{Heartbeat, LinkMonitor, LinkState, Load, compute_failover_weights};
 use kiln_protocol::{ConnectionId, Timestamp};
 use slab::Slab;
 
@@ -26,6 +26,22 @@ struct WriterLink {
     is_closed: bool,
     /// The writer gets no votes, so its messages do not show that it serves its calls.
     is_one_way: bool,
+    load: Load,
+}
+
+/// The writers that can adopt orphans: each one's connection, id and weight.
+pub(super) struct Adopters(Vec<(ConnectionId, u64, f64)>);
+
+impl Adopters {
+    /// Chooses by weighted rendezvous hashing, so that all replicas choose the same writer.
+    pub fn choose_writer(&self, key: u128) -> Option<ConnectionId> {
+        let scores = self.0.iter().map(|&(connection, writer_id, weight)| {
+            let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), writer_id);
+            (connection, (hash as f64 / u64::MAX as f64).ln() / weight)
+        });
+        let (connection, _) = scores.max_by(|left, right| left.1.total_cmp(&right.1))?;
+        Some(connection)
+    }
 }
 
 pub(super) struct Writers {
@@ -57,6 +73,7 @@ impl Writers {
             heard_at: now,
             is_closed: false,
             is_one_way: false,
+            load: Load::UNKNOWN,
         };
         self.monitor.add_peer(self.links.insert(link));
         self.record_message(connection, now);
@@ -71,6 +88,12 @@ impl Writers {
         if let Some(index) = self.find_index(connection) {
             self.links[index].is_one_way = count >= MAX_UNANSWERED_COUNT;
             self.record_message(connection, now);
+        }
+    }
+
+    pub fn record_load(&mut self, connection: ConnectionId, load: Load) {
+        if let Some(index) = self.find_index(connection) {
+            self.links[index].load = load;
         }
     }
 
@@ -149,17 +172,39 @@ impl Writers {
             .find_map(|(index, link)| (link.connection == connection).then_some(index))
     }
 
-    /// Chooses a responsive writer by rendezvous hashing, so that all replicas choose the same one.
-    pub fn choose_writer(&self, key: u128) -> Option<ConnectionId> {
-        let links = self
-            .links
-            .iter()
-            .filter(|(index, _)| self.monitor.get_state(*index) < LinkState::Suspect);
-        let hash = |link: &WriterLink| {
-            xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), link.writer_id)
-        };
-        links
-            .max_by_key(|(_, link)| hash(link))
-            .map(|(_, link)| link.connection)
+    /// Lists the responsive writers.
+    pub fn list_adopters(&self) -> Adopters {
+        let links = (self.links.iter())
+            .filter(|(index, _)| self.monitor.get_state(*index) < LinkState::Suspect)
+            .map(|(_, link)| link);
+        let weights = compute_failover_weights(links.clone().map(|link| link.load));
+        let adopters =
+            (links.zip(weights)).map(|(link, weight)| (link.connection, link.writer_id, weight));
+        Adopters(adopters.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn orphans_are_shared_by_headroom_whatever_the_order_of_the_connections() {
+        let loads = [(400, 1000), (700, 1000), (700, 0)];
+        let [first, second] = [[0, 1, 2], [2, 0, 1]].map(|order| {
+            let mut writers = Writers::new(Duration::from_secs(1));
+            for index in order {
+                let (connection, (call_count, limit)) =
+                    (ConnectionId::new(index, 0), loads[index as usize]);
+                writers.add_link(connection, index.into(), Timestamp::from_millis(1000));
+                writers.record_load(connection, Load { call_count, limit });
+            }
+            let adopters = writers.list_adopters();
+            Vec::from_iter((0..10_000).map(|key| adopters.choose_writer(key).unwrap().index()))
+        });
+        assert_eq!(first, second);
+        let percentages = [0, 1, 2]
+            .map(|index| (first.iter().filter(|chosen| **chosen == index).count() + 250) / 500 * 5);
+        assert_eq!(percentages, [65, 35, 0]);
     }
 }

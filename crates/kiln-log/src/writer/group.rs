@@ -192,6 +192,8 @@ pub(super) struct Outbox {
     pub messages: VecDeque<(ConnectionId, Bytes)>,
     pub statistics: WriterStatistics,
     pub writer_id: u64,
+    /// The load that heartbeats carry, and when it was set.
+    pub load: Option<(kiln_liveness::Load, Timestamp)>,
     next_sequence: u64,
     max_in_flight_bytes: usize,
 }
@@ -202,6 +204,7 @@ impl Outbox {
             messages: VecDeque::new(),
             statistics: WriterStatistics::default(),
             writer_id,
+            load: None,
             next_sequence: 0,
             max_in_flight_bytes,
         }
@@ -216,7 +219,7 @@ impl Outbox {
         let hello = WriterHello {
             incarnations: incarnations.to_vec(),
             writer_id: self.writer_id,
-            unanswered_count: None,
+            ..Default::default()
         };
         self.send_control(link, Body::WriterHello(hello));
     }
@@ -226,6 +229,8 @@ impl Outbox {
             incarnations: Vec::new(),
             writer_id: self.writer_id,
             unanswered_count: Some(link.unanswered_count),
+            call_count: self.load.map(|(load, _)| load.call_count),
+            call_limit: self.load.map(|(load, _)| load.limit),
         };
         link.unanswered_count += 1;
         self.send_control(link, Body::WriterHello(hello));

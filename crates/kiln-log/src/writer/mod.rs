@@ -39,6 +39,8 @@ use crate::{LogLength, ProtocolError, ReplicaId, get_first_uploader};
 /// The period of retransmissions, keepalives and takeover timeouts.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(125);
+/// The reported load changes this rarely, because replicas that differ on it choose different adopters.
+const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// How late the last frame of a run may be before the run is sent without it.
 const JITTER_ALLOWANCE: Duration = Duration::from_millis(10);
 const FIRST_TERM: u32 = 1;
@@ -272,6 +274,16 @@ impl Writer {
             self.handle_audio_tick(now);
         }
         self.flush_calls(now);
+    }
+
+    /// Sets the load by which the replicas share out orphans. With a limit of 0 this writer gets almost none.
+    pub fn set_load(&mut self, load: kiln_liveness::Load, now: Timestamp) {
+        let is_current = self.outbox.load.is_some_and(|(previous, set_at)| {
+            now - set_at < LOAD_INTERVAL && (previous.limit == 0) == (load.limit == 0)
+        });
+        if !is_current {
+            self.outbox.load = Some((load, now));
+        }
     }
 
     /// Shows every replica that this writer runs, although it has not read their answers.
