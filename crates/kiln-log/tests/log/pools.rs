@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use kiln_archive::{Archive, GroupTable};
+use kiln_archive::{Archive, GroupTable, SlotState};
 use kiln_log::{
     Flush, GroupKeeper, LogHost, LogReader, OpenedCall, ReplicaId, RunError, Settings, Writer,
-    WriterSettings, get_replica_directory,
+    WriterSettings, get_replica_directory, vacate_slot,
 };
 use kiln_net::{ClusterAccess, Event, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::node::{Member, Role, Service};
@@ -97,7 +97,8 @@ impl Pool {
             Some(Instant::now() + Duration::from_secs(timeout_s));
     }
 
-    fn start_replica(&self, id: u64, group: u16) -> RunningReplica {
+    /// Returns `None` if another socket has taken the port meanwhile.
+    fn start_replica(&self, id: u64, group: u16) -> Option<RunningReplica> {
         let address = TcpListener::bind("127.0.0.1:0")
             .unwrap()
             .local_addr()
@@ -120,7 +121,7 @@ impl Pool {
             listen: Some(address),
             cluster,
         })
-        .unwrap();
+        .ok()?;
         let mut settings = Settings {
             host_id: Some(id),
             drain_timeout_ms: 0,
@@ -129,12 +130,12 @@ impl Pool {
         settings.store.directory = get_replica_directory(&self.get_directory(id), group);
         settings.store.segment_bytes = 1 << 20;
         let archive = build_archive_settings(&self.root);
-        RunningReplica {
+        Some(RunningReplica {
             member,
             handle: node.handle(),
             thread: std::thread::spawn(move || kiln_log::run(settings, &archive, node)),
             connection: None,
-        }
+        })
     }
 
     fn supervise_hosts(&mut self) {
@@ -150,8 +151,9 @@ impl Pool {
             host.replicas
                 .retain(|_, replica| !replica.thread.is_finished());
             for group in assignment.replicas.iter().map(|replica| replica.group) {
-                if !self.hosts[&id].replicas.contains_key(&group) {
-                    let replica = self.start_replica(id, group);
+                if !self.hosts[&id].replicas.contains_key(&group)
+                    && let Some(replica) = self.start_replica(id, group)
+                {
                     self.hosts
                         .get_mut(&id)
                         .unwrap()
@@ -257,6 +259,14 @@ impl Pool {
         self.writer.release_call(call.handle);
     }
 
+    /// Returns `None` while a group is unavailable.
+    fn list_live_calls(&self) -> Option<Vec<CallId>> {
+        let live = self.reader.list_all_live_calls().unwrap();
+        live.unavailable_groups
+            .is_empty()
+            .then(|| live.calls.iter().map(|call| call.call_id).collect())
+    }
+
     fn count_records(&self, call_id: CallId) -> u32 {
         let log = self.reader.read_call(call_id).ok().flatten();
         log.map_or(0, |log| log.length.record_count)
@@ -280,10 +290,8 @@ fn hosts_leave_after_their_last_call_and_a_dead_one_returns_to_nothing() {
     let first_call = pool.open_call();
     let first_group = first_call.call_id.log_group();
     pool.wait_until(|pool| {
-        pool.hosts[&12].replicas[&first_group]
-            .handle
-            .get_status()
-            .is_ready
+        (pool.hosts[&12].replicas.get(&first_group))
+            .is_some_and(|replica| replica.handle.get_status().is_ready)
     });
     pool.stop_host(12);
     (20..23).for_each(|id| pool.start_host(id));
@@ -297,23 +305,14 @@ fn hosts_leave_after_their_last_call_and_a_dead_one_returns_to_nothing() {
         pool.close_call(&call);
     };
     pool.append_record(&first_call);
-    let live = pool.reader.list_all_live_calls().unwrap();
-    assert!(
-        live.unavailable_groups.is_empty()
-            && live.may_hold(first_call.call_id)
-            && live.may_hold(second_call.call_id)
-    );
+    pool.wait_until(|pool| {
+        pool.list_live_calls() == Some(vec![first_call.call_id, second_call.call_id])
+    });
 
     pool.close_call(&first_call);
     pool.wait_until(|pool| pool.hosts.len() == 3);
     assert_eq!(pool.count_records(first_call.call_id), 3);
-    assert_eq!(
-        pool.reader
-            .list_all_live_calls()
-            .unwrap()
-            .unavailable_groups,
-        [0_u16; 0]
-    );
+    pool.wait_until(|pool| pool.list_live_calls() == Some(vec![second_call.call_id]));
 
     let old_directory = get_replica_directory(&pool.get_directory(12), first_group);
     assert!(old_directory.exists());
@@ -346,5 +345,24 @@ fn hosts_put_back_the_table_that_a_restore_has_lost() {
     (10..13).for_each(|id| pool.start_host(id));
     pool.close_call(&call);
     assert_eq!(pool.count_records(call.call_id), 2);
+    pool.stop_all_hosts();
+}
+
+#[test]
+fn operator_has_a_lost_replica_replaced() {
+    let mut pool = Pool::start();
+    let call = pool.open_call();
+    pool.wait_until(|pool| pool.read_table().groups[0].slots[2].state() == SlotState::Ready);
+    pool.stop_host(12);
+    pool.start_host(22);
+    assert!(vacate_slot(pool.reader.archive(), call.call_id.log_group(), 2).unwrap());
+    pool.wait_until(|pool| {
+        let slot = &pool.read_table().groups[0].slots[2];
+        (slot.host_id, slot.state()) == (22, SlotState::Ready)
+    });
+    pool.stop_host(11);
+    pool.append_record(&call);
+    pool.start_host(11);
+    pool.close_call(&call);
     pool.stop_all_hosts();
 }

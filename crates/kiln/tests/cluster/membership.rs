@@ -309,3 +309,34 @@ fn host_with_other_settings_or_certificates_or_a_used_name_is_refused() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn pool_group_that_has_lost_two_hosts_is_reported_until_it_is_forgotten() {
+    let mut hosts = Hosts::start_pool_cluster("");
+    hosts.start_pool_hosts(0..3);
+    hosts.wait_for_rating(30);
+    hosts.place_call();
+    let read_error = |hosts: &Hosts, arguments: &str| {
+        let output = hosts.directory.run_command(arguments);
+        assert!(!output.status.success(), "{arguments}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(read_error(&hosts, "archive forget-group 1024 --yes").contains("has a quorum"));
+    assert!(read_error(&hosts, "archive replace-replica 7 --zone 0 --yes").contains("no pool has"));
+
+    hosts.stop_hosts(0..2, Signal::KILL);
+    wait_until(|| !hosts.directory.run_command("actions list").status.success());
+    assert!(read_error(&hosts, "actions list").contains("log groups [1024]"));
+    hosts
+        .directory
+        .read_output("archive forget-group 1024 --yes");
+    hosts.start_pool_hosts(3..5);
+    wait_until(|| {
+        hosts
+            .directory
+            .run_command("call call.toml")
+            .status
+            .success()
+    });
+    hosts.directory.read_output("actions list");
+}
