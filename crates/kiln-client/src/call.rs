@@ -50,6 +50,8 @@ pub(crate) struct Call {
     pub next_sequence: u32,
     /// The source's number. Absent until a controller has logged the source.
     pub leg: Option<u16>,
+    /// The first frame that a shed call retains without sending it. The controls from there on wait too.
+    pub withheld_from: Option<u32>,
     pub is_closing: bool,
     pub is_playout_stopped: bool,
     /// The call is in the playout timer.
@@ -89,6 +91,7 @@ impl Call {
             next_sequence: 0,
             unacknowledged_frames: FrameQueue::default(),
             unacknowledged_controls: Vec::new(),
+            withheld_from: None,
             is_closing: false,
             is_playout_stopped: false,
             rebalance_target: None,
@@ -138,7 +141,7 @@ impl Call {
     #[inline]
     pub fn is_waiting(&self) -> bool {
         match self.state {
-            State::Attached(_) => self.has_pending_input(),
+            State::Attached(_) => self.has_pending_input() && self.withheld_from.is_none(),
             State::Backoff { .. } | State::Requested(_) => true,
             State::Ended => false,
         }

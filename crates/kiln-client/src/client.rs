@@ -7,6 +7,7 @@ mod health;
 mod moves;
 mod placement;
 mod playout;
+mod shedding;
 mod sources;
 
 use std::collections::VecDeque;
@@ -29,6 +30,8 @@ use crate::{CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings,
 
 /// 70 s of audio: a pause or partition of 60 s, and the reconnection.
 const MAX_RETAINED_FRAME_COUNT: usize = 3500;
+/// A shed call sends its frames unasked before it would lose them.
+const MAX_WITHHELD_FRAME_COUNT: usize = MAX_RETAINED_FRAME_COUNT - STALLED_FRAME_COUNT;
 /// A call with this many unacknowledged frames (15 s) is stalled.
 const STALLED_FRAME_COUNT: usize = 750;
 
@@ -179,8 +182,10 @@ impl<Id: Copy + Eq> Client<Id> {
         }
         self.retention
             .push_frame(&mut call.unacknowledged_frames, &frame, now);
-        if let State::Attached(route) = call.state {
+        if let (State::Attached(route), None) = (call.state, call.withheld_from) {
             self.connections[route.connection_index].push_frames(route.stream, [&frame]);
+        } else if call.unacknowledged_frames.len() >= MAX_WITHHELD_FRAME_COUNT {
+            self.send_backlog(now, handle);
         }
     }
 
@@ -258,6 +263,7 @@ impl<Id: Copy + Eq> Client<Id> {
         self.send_control(now, handle, control);
         self.calls[handle.index()].is_closing = true;
         self.set_playout_stopped(handle, true);
+        self.offer_backlog(handle);
     }
 
     /// Leaves the call open for another client to adopt, and discards unacknowledged frames.
@@ -365,7 +371,7 @@ impl<Id: Copy + Eq> Client<Id> {
         let Some(call) = get_writable_call(&mut self.calls, now, handle) else {
             return;
         };
-        if let State::Attached(route) = call.state {
+        if let (State::Attached(route), None) = (call.state, call.withheld_from) {
             self.connections[route.connection_index].push_control(route.stream, kind.clone());
         }
         call.unacknowledged_controls

@@ -95,6 +95,7 @@ pub enum ClientEvent {
     AudioCancelled { call: CallHandle },
     /// The agent asks to hang up or to transfer. Answer with `close_call` or
     /// `report_transfer_failure`. The request can repeat after a failover.
+    /// If [`crate::Client::is_shed`], nobody has told the caller yet.
     EndRequested {
         call: CallHandle,
         reason: CloseReason,

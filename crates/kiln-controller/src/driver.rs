@@ -1,5 +1,6 @@
 //! Runs a [`Controller`] on a node's event loop.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
@@ -14,6 +15,10 @@ use crate::{AdmissionSettings, Controller, Output, Settings};
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest that a saturated controller handles input without sending to its clients and replicas.
 const MAX_SILENCE: Duration = Duration::from_millis(100);
+/// A pass handles the clients' messages for at most this long. Otherwise each pass of a starved loop
+/// would be longer than the last, and it would answer no heartbeat and shed too late.
+const INPUT_SLICE: Duration = Duration::from_millis(100);
+const EVENTS_PER_CLOCK_READING: usize = 8;
 
 /// Hosts calls until `node` is asked to drain and every call has been handed over.
 ///
@@ -38,8 +43,12 @@ pub fn run(
     let (mut next_status_at, mut was_ready) = (Timestamp::ZERO, false);
     let mut cpu_sampler = CpuSampler::default();
     let (mut loop_meter, mut loop_utilization) = (LoopMeter::new(read_clock()), 0.0);
+    let mut client_events = VecDeque::new();
     while !controller.is_drained() {
-        node.poll(controller.poll_timeout())?;
+        node.poll(match client_events.is_empty() {
+            true => controller.poll_timeout(),
+            false => Timestamp::ZERO,
+        })?;
         let now = read_clock();
         loop_meter.record_wait(node.take_wait_duration());
         controller.set_unix_ms(read_unix_ms());
@@ -58,27 +67,32 @@ pub fn run(
                 sent_at = read_clock();
             }
             match event {
-                Event::Accepted { connection, hello } => {
-                    controller.handle_accepted(connection, &hello, now)
-                }
-                Event::Connected { connection, .. } => controller.handle_connected(connection, now),
                 Event::Message {
-                    connection,
-                    service,
-                    payload,
-                } => controller.handle_message(connection, service, payload, now),
-                Event::Disconnected {
-                    connection,
-                    service,
+                    service: Service::Ingest,
                     ..
-                } => controller.handle_disconnected(connection, service, now),
+                }
+                | Event::Disconnected {
+                    service: Service::Ingest,
+                    ..
+                } => client_events.push_back(event),
                 Event::MembersChanged => {
                     controller.set_members(node.members());
                     cpu_sampler.set_members(node.member(), node.members());
                 }
-                Event::Socket { .. } => {}
+                _ => handle_event(&mut controller, event, now),
             }
         }
+        let input_deadline = read_clock() + INPUT_SLICE;
+        for count in 1.. {
+            let Some(event) = client_events.pop_front() else {
+                break;
+            };
+            handle_event(&mut controller, event, now);
+            if count % EVENTS_PER_CLOCK_READING == 0 && read_clock() >= input_deadline {
+                break;
+            }
+        }
+        controller.set_backlogged(!client_events.is_empty());
         controller.dial_log_replicas(now, |address| node.connect(address, Service::Log));
         controller.handle_timeout(now);
         send_outputs(&mut controller, &mut node);
@@ -100,7 +114,7 @@ pub fn run(
             node.publish_status(status);
         }
         // Input accumulates during the sleep, so one wake-up serves many connections.
-        if controller.poll_timeout() > now {
+        if controller.poll_timeout() > now && client_events.is_empty() {
             let sleep_duration = now + poll_interval - read_clock();
             std::thread::sleep(sleep_duration);
             loop_meter.record_wait(sleep_duration);
@@ -120,4 +134,24 @@ fn send_outputs(controller: &mut Controller, node: &mut Node) {
         }
     }
     node.flush();
+}
+
+fn handle_event(controller: &mut Controller, event: Event, now: Timestamp) {
+    match event {
+        Event::Accepted { connection, hello } => {
+            controller.handle_accepted(connection, &hello, now)
+        }
+        Event::Connected { connection, .. } => controller.handle_connected(connection, now),
+        Event::Message {
+            connection,
+            service,
+            payload,
+        } => controller.handle_message(connection, service, payload, now),
+        Event::Disconnected {
+            connection,
+            service,
+            ..
+        } => controller.handle_disconnected(connection, service, now),
+        Event::MembersChanged | Event::Socket { .. } => {}
+    }
 }

@@ -27,5 +27,6 @@ mod settings;
 pub use controller::Controller;
 pub use driver::run;
 pub use error::SettingsError;
+pub use kiln_liveness::{Budget, Resource};
 pub use output::Output;
 pub use settings::{AdmissionSettings, ProcessSettings, SchedulerSettings, Settings, SlotsPerCall};

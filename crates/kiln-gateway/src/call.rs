@@ -241,6 +241,9 @@ impl Call {
             ClientEvent::Adoptable { .. } if !self.has_started => self.notify_started(Bytes::new()),
             ClientEvent::Attached { carrier_state, .. } => self.notify_started(carrier_state),
             ClientEvent::StateChanged { state, .. } => self.handle_state(now, context, state),
+            ClientEvent::EndRequested { .. } if context.driver.client.is_shed(self.handle) => {
+                self.handle_shedding(now, context)
+            }
             ClientEvent::EndRequested { reason, .. } if self.phase == Phase::Active => {
                 self.requested_end = Some(reason);
                 self.advance_requested_end(now, context);

@@ -20,6 +20,9 @@ const FIRST_CALLS_SHARE: f64 = 0.25;
 /// A limit that was exceeded rises with the square of the time since, and doubles in this time.
 /// Overloaded calls pause together, and a quiet moment must not admit more of them.
 const RECOVERY_DURATION: Duration = Duration::from_secs(12);
+/// Below this saturation the capacity itself has returned, and that time passes faster by the factor.
+const RECOVERED_SATURATION: f64 = 0.5;
+const RECOVERED_SPEED: f64 = 6.0;
 /// This many calls use too little of a node's CPU or disk for their refusal to help the others.
 pub const MIN_NODE_LIMIT: u32 = 64;
 
@@ -76,7 +79,7 @@ impl Budget {
     }
 }
 
-/// Turns a resource's saturation into its limit, which falls within 3 s and recovers within 25 s.
+/// Turns a resource's saturation into its limit, which falls within 3 s and rises more slowly.
 #[derive(Clone, Debug, Default)]
 pub struct LimitEstimator {
     /// The calls and the saturation, newest first.
@@ -84,8 +87,26 @@ pub struct LimitEstimator {
     /// The lowest mean saturation since the resource was last idle.
     idle_saturation: f64,
     limit: Option<u32>,
-    /// The limit when the calls last exceeded it, and the time since.
-    last_excess: Option<(f64, Duration)>,
+    /// From when the calls last exceeded the estimate.
+    excess: Option<Ceiling>,
+    /// From the last proven shortage, which the samples' mean follows too slowly.
+    shortage: Option<Ceiling>,
+}
+
+/// A limit that rises with its age.
+#[derive(Clone, Copy, Debug)]
+struct Ceiling {
+    limit: f64,
+    age: Duration,
+}
+
+impl Ceiling {
+    fn new(limit: f64) -> Self {
+        Self {
+            limit,
+            age: Duration::ZERO,
+        }
+    }
 }
 
 impl LimitEstimator {
@@ -105,25 +126,30 @@ impl LimitEstimator {
         let used_share = call_share - FIRST_CALLS_SHARE * (1.0 - 2.0 * call_share).max(0.0);
         let estimate =
             (used_share > 0.0).then(|| mean_call_count / used_share.min(mean_saturation));
-        if let Some(limit) = estimate.filter(|_| mean_saturation > 1.0) {
-            self.record_excess(limit);
+        if let Some(limit) =
+            estimate.filter(|limit| mean_saturation > 1.0 && *limit > MIN_NODE_LIMIT.into())
+        {
+            self.excess = Some(Ceiling::new(limit));
         }
-        (self.last_excess).take_if(|(_, age)| *age > 2 * RECOVERY_DURATION);
-        let ceiling = self.last_excess.as_mut().map(|(limit, age)| {
-            *age += ESTIMATE_INTERVAL;
-            *limit * (1.0 + age.div_duration_f64(RECOVERY_DURATION).powi(2))
+        let elapsed = match mean_saturation < RECOVERED_SATURATION {
+            true => ESTIMATE_INTERVAL.mul_f64(RECOVERED_SPEED),
+            false => ESTIMATE_INTERVAL,
+        };
+        let ceilings = [&mut self.excess, &mut self.shortage].map(|ceiling| {
+            ceiling.take_if(|ceiling| ceiling.age > 2 * RECOVERY_DURATION);
+            let Ceiling { limit, age } = ceiling.as_mut()?;
+            *age += elapsed;
+            Some(*limit * (1.0 + age.div_duration_f64(RECOVERY_DURATION).powi(2)))
         });
-        self.limit = (estimate.into_iter().chain(ceiling))
+        self.limit = (ceilings.into_iter().flatten().chain(estimate))
             .map(|limit| limit.round() as u32)
             .min();
     }
 
     /// Lowers the limit to `limit` at once, from where it recovers gradually.
-    pub fn record_excess(&mut self, limit: f64) {
+    pub fn record_shortage(&mut self, limit: f64) {
         self.limit = Some(self.get_limit().min(limit.round() as u32));
-        if limit > f64::from(MIN_NODE_LIMIT) {
-            self.last_excess = Some((limit, Duration::ZERO));
-        }
+        self.shortage = Some(Ceiling::new(limit.max(MIN_NODE_LIMIT.into())));
     }
 
     /// Returns the number of calls that the resource may have, or `u32::MAX` while their cost is too small to measure.

@@ -34,6 +34,9 @@ const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 /// The weight of one sample in a call's cost.
 const COST_WEIGHT: f64 = 1.0 / 32.0;
 
+/// A node that has announced its starvation may be silent for this much longer. Moving its calls would add to its load.
+pub const STARVED_INTERVAL: Duration = Duration::from_secs(2);
+
 /// An event loop's load since the previous sample.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LoopSample {
@@ -164,6 +167,8 @@ impl CoreUsage {
 struct StandingQueue {
     duration: Duration,
     run_duration: Duration,
+    /// The calls at its start.
+    call_count: f64,
 }
 
 /// The calls that a gateway, controller or log replica has CPU for.
@@ -242,7 +247,7 @@ impl CpuBudget {
         self.capacity =
             self.measure_capacity(call_count as f64, event_loop)
                 .map_or(u32::MAX, |capacity| {
-                    self.machine.record_excess(self.plan.run_share * capacity);
+                    self.machine.record_shortage(self.plan.run_share * capacity);
                     (capacity as u32).max(MIN_NODE_LIMIT)
                 });
     }
@@ -256,8 +261,14 @@ impl CpuBudget {
             *usual_call_count += COST_WEIGHT * (call_count - *usual_call_count);
             return None;
         }
-        let Some(queue) = &mut self.queue else {
-            self.queue = Some(StandingQueue::default());
+        // A loop that has been relieved of calls gets the time to catch up anew.
+        let Some(queue) =
+            (self.queue.as_mut()).filter(|queue| call_count >= CATCH_UP_SHARE * queue.call_count)
+        else {
+            self.queue = Some(StandingQueue {
+                call_count,
+                ..Default::default()
+            });
             return None;
         };
         let duration = sample.pass_duration.max(ESTIMATE_INTERVAL);
@@ -273,7 +284,14 @@ impl CpuBudget {
 
     /// Returns the node's [`crate::Budget::limit`].
     pub fn get_limit(&self) -> u32 {
-        (self.machine.get_limit().max(self.min_machine_limit)).min(self.get_thread_limit())
+        let queue = self.queue.filter(|queue| !queue.duration.is_zero());
+        let queue_limit = queue.map_or(u32::MAX, |queue| queue.call_count as u32);
+        (self
+            .machine
+            .get_limit()
+            .min(queue_limit)
+            .max(self.min_machine_limit))
+        .min(self.get_thread_limit())
     }
 
     /// Returns the node's [`crate::Budget::capacity`].

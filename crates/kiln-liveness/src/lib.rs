@@ -15,7 +15,9 @@ pub use budget::{
     Budget, DelayMeter, ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT, Resource,
     compute_batch_utilization,
 };
-pub use cpu::{CpuBudget, CpuPlan, LoopMeter, LoopSample, MachineSample, QuotaSample};
+pub use cpu::{
+    CpuBudget, CpuPlan, LoopMeter, LoopSample, MachineSample, QuotaSample, STARVED_INTERVAL,
+};
 pub use monitor::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, MAX_LINK_DELAY};
 pub use placement::{
     Affinity, Candidate, LOAD_MARGIN, Load, MOVE_DELAY, Purpose, compute_failover_weights,

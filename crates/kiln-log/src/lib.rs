@@ -40,8 +40,8 @@ pub use reader::{LiveCall, LiveCalls, LogReader, ReadError};
 pub use replica::{CrashRecordUpdate, Replay, Replica, ReplicaSettings, ReplicaStatistics};
 pub use wire::ProtocolError;
 pub use writer::{
-    AgentAudioCopies, AppendError, CallHandle, Claim, Flush, OpenError, OpenedCall, TakeoverError,
-    Writer, WriterEvent, WriterSettings, WriterStatistics,
+    AgentAudioCopies, AppendError, CallHandle, Claim, Flush, OpenError, OpenedCall, Priority,
+    TakeoverError, Writer, WriterEvent, WriterSettings, WriterStatistics,
 };
 
 const REPLICA_COUNT: usize = kiln_protocol::ZONE_COUNT as usize;

@@ -112,7 +112,9 @@ impl Executor {
                 staging.extend_from_slice(&batch.buffer);
                 std::mem::swap(&mut staging, &mut batch.buffer);
             }
-            if let Some(delay) = delay_file.and_then(read_sync_delay) {
+            if let Some(delay) =
+                delay_file.and_then(|path| read_sync_delay(path, batch.buffer.len()))
+            {
                 thread::sleep(delay);
             }
             while let Err(error) = self.segments.write_batch(&mut batch) {
@@ -177,7 +179,10 @@ impl Executor {
     }
 }
 
-fn read_sync_delay(path: &Path) -> Option<Duration> {
-    let milliseconds: f64 = fs::read_to_string(path).ok()?.trim().parse().ok()?;
-    Duration::try_from_secs_f64(milliseconds / 1000.0).ok()
+fn read_sync_delay(path: &Path, byte_count: usize) -> Option<Duration> {
+    let text = fs::read_to_string(path).ok()?;
+    let mut numbers = text.split_whitespace().map(str::parse::<f64>);
+    let milliseconds = numbers.next()?.ok()?;
+    let bytes_per_s = numbers.next().map_or(Some(f64::INFINITY), Result::ok)?;
+    Duration::try_from_secs_f64(milliseconds / 1000.0 + byte_count as f64 / bytes_per_s).ok()
 }

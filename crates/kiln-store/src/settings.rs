@@ -36,8 +36,9 @@ pub struct Settings {
     pub max_backlog_bytes: u64,
     /// Direct or buffered I/O.
     pub io_mode: IoMode,
-    /// Fault injection: a file holding the milliseconds to add to each sync; a missing or empty
-    /// file adds none. It is read at every sync, so leave it unset outside fault tests. See
+    /// Fault injection: a file holding the milliseconds to add to each sync, and optionally the bytes
+    /// a second to limit writes to. A missing or empty file adds nothing.
+    /// It is read at every sync, so leave it unset outside fault tests. See
     /// `journal/direct-io.md`.
     pub sync_delay_file: Option<PathBuf>,
 }

@@ -80,6 +80,8 @@ define_mergeable! {
         pub windows: BTreeMap<u64, LatencyHistogram>,
         /// Voice-to-voice time of all turns, by the index of their window in the run.
         pub series: BTreeMap<u64, LatencyHistogram>,
+        /// Voice-to-voice time of the calls that continue, from 10 s into a shortage to its end.
+        pub shortage_turns: LatencyHistogram,
         /// Of each steady turn's reply, the time in which a gap would have been a stutter.
         pub reply_exposure: LatencyHistogram,
         /// Time from a frame reaching the platform's edge to its acknowledgement.
@@ -112,6 +114,10 @@ define_mergeable! {
         pub refused: u64,
         /// Admitted calls that the platform lost, ended, transferred or left in dead air.
         pub dropped: u64,
+        /// Admitted calls that were told in time that they cannot go on, in a declared shortage.
+        pub shed: u64,
+        /// The turns of shed calls that got the notice instead of a reply.
+        pub shed_turns: u64,
         /// The dropped calls that ended in a silence timeout.
         pub silence_timeouts: u64,
         /// Attempts that were redials.

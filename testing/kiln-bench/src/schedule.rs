@@ -42,6 +42,7 @@ pub struct Schedule {
     pub(crate) phases: Vec<ScheduledPhase>,
     fault_intervals: Vec<Range<Duration>>,
     quorum_outages: Vec<Range<Duration>>,
+    shortages: Vec<Range<Duration>>,
     trunk_outages: Vec<(usize, Range<Duration>)>,
 }
 
@@ -90,6 +91,9 @@ impl Schedule {
                 }
                 log_outages.push((fault.zone, interval.clone()));
             }
+            if fault.is_shortage() {
+                schedule.add_shortage(interval.clone());
+            }
             schedule.add_fault(interval);
         }
         schedule
@@ -98,6 +102,16 @@ impl Schedule {
     /// Declares a fault that is applied from outside the workload.
     pub fn add_fault(&mut self, interval: Range<Duration>) {
         self.fault_intervals.push(interval);
+    }
+
+    /// Declares that a fault cuts the capacity below the admitted load.
+    pub fn add_shortage(&mut self, interval: Range<Duration>) {
+        self.shortages.push(interval);
+    }
+
+    /// Iterates over the times in which the capacity is below the admitted load.
+    pub(crate) fn iter_shortages(&self) -> impl Iterator<Item = &Range<Duration>> {
+        self.shortages.iter()
     }
 
     /// Declares a fault that leaves the log groups without a quorum.

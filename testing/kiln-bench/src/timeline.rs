@@ -19,6 +19,8 @@ pub enum EndReason {
     SilenceTimeout,
     /// The platform lost, ended or transferred the call without being asked to.
     Dropped,
+    /// The platform ended the call in a declared shortage, and told the caller in time.
+    Shed,
     /// The caller's trunk failed.
     TrunkFailure,
 }

@@ -94,6 +94,8 @@ pub enum Action {
     ArchiveOutage,
     /// Adds 8 s to each request of the claims system.
     ClaimsBrownout,
+    /// Leaves a controller the capacity for one call, so that it sheds the others.
+    Shortage,
 }
 
 impl Action {

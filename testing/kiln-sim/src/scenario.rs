@@ -16,6 +16,8 @@ use crate::{Fault, LogPool, NodeKind};
 
 /// Callers continue for this long after the last fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(25);
+/// A gateway waits for up to this long for a shed caller to pause.
+const NOTICE_PERIOD: Duration = Duration::from_secs(50);
 const RAMP_DURATION_S: f64 = 2.0;
 
 static STOCK_INPUTS: LazyLock<(Workload, Profile)> = LazyLock::new(|| {
@@ -137,6 +139,26 @@ impl Scenario {
             call_count: 8,
             ..Self::draw_scenario(seed, true)
         }
+    }
+
+    /// Adds three shortages in which the controllers shed calls, and the time to tell their callers.
+    pub fn add_shortages(mut self) -> Self {
+        let mut rng = SimulationRng::seed_from_u64(self.seed.rotate_left(16));
+        self.faults.extend([(); 3].map(|()| Fault {
+            trigger: crate::Trigger::Start,
+            delay: self.fault_period.mul_f64(rng.random_range(0.2..1.0)),
+            duration: Duration::from_millis(200),
+            action: crate::Action::Shortage,
+            target: crate::Target::Nodes((0..3).map(crate::NodeKind::Controller).collect()),
+        }));
+        // Another fault may delay the notice, and the call then counts as dropped.
+        if self.class == ScenarioClass::SingleZone {
+            self.class = ScenarioClass::Overlapping;
+        }
+        self.call_count = self.call_count.max(8);
+        self.fault_period += NOTICE_PERIOD;
+        self.workload.phases[1].duration_s += NOTICE_PERIOD.as_secs_f64();
+        self
     }
 
     /// Adds the noise of virtual machines: short pauses, clocks with nearly equal values, and

@@ -251,6 +251,26 @@ impl Call {
         }
     }
 
+    /// Returns whether the caller has been asked for consent, and has yet to hear the outcome.
+    pub fn is_in_consent_exchange(&self) -> bool {
+        let may_have_outcome =
+            !self.consents.speech.outcome_text.is_empty() || self.history.has_awaited_results();
+        !self.consents.is_empty() || may_have_outcome && !self.build_unheard_outcome().is_empty()
+    }
+
+    /// Returns whether the call may be ended to relieve the others. One that is ending anyway may not.
+    pub fn can_shed(&self) -> bool {
+        self.phase == Phase::Talking
+            && self.history.ending == Ending::Continue
+            && !self.is_in_consent_exchange()
+    }
+
+    /// Logs that the platform gives the call up for `cause`, and cancels its replies.
+    pub fn shed(&mut self, cause: &str, context: &mut Context) {
+        self.start_failure_transfer(cause, context);
+        self.advance_state(context);
+    }
+
     pub(super) fn start_failure_transfer(&mut self, cause: &str, context: &mut Context) {
         self.append_record(
             Kind::PlatformFailed(PlatformFailed {
@@ -340,13 +360,16 @@ impl Call {
         if self.consents.rejections.is_empty() {
             return Vec::new();
         }
-        // A further turn would repeat the outcome that the caller has not heard.
+        (self.consents.rejections).list_notifications(&self.build_unheard_outcome())
+    }
+
+    /// Returns the outcomes that the caller has not heard, which a further turn would repeat.
+    fn build_unheard_outcome(&self) -> String {
         let input = StepInput {
             trigger: Trigger::Speech.into(),
             ..self.build_empty_step().input
         };
-        let unheard_text = self.consents.speech.build_outcome_text(&input);
-        self.consents.rejections.list_notifications(&unheard_text)
+        self.consents.speech.build_outcome_text(&input)
     }
 
     /// Commits a step that runs `actions` in the background, and leaves `closing_actions` for later.

@@ -182,7 +182,18 @@ impl<Id: Copy + Eq> Client<Id> {
             (Kind::Fence(epoch), _) if call.playout.raise_epoch(*epoch) => {
                 self.push_event(ClientEvent::AudioCancelled { call: handle });
             }
-            (Kind::EndCall(end_call), _) if !call.has_answered_end_request() => {
+            (Kind::RequestBacklog(_), _) => self.send_backlog(now, handle),
+            (Kind::EndCall(end_call), state) if !call.has_answered_end_request() => {
+                if let State::Attached(route) = state
+                    && end_call.may_move()
+                    && call.owner_number.is_some()
+                    && self.evacuate_call(now, handle, route)
+                {
+                    return;
+                }
+                if end_call.is_shed() {
+                    self.withhold_input(handle);
+                }
                 self.push_event(ClientEvent::EndRequested {
                     call: handle,
                     reason: end_call.reason(),
@@ -242,7 +253,7 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Sends everything that is unacknowledged to the controller that has accepted the call.
     fn attach_call(&mut self, now: Timestamp, handle: CallHandle, route: Route) {
         let call = &mut self.calls[handle.index()];
-        call.state = State::Attached(route);
+        (call.state, call.withheld_from) = (State::Attached(route), None);
         call.waiting_since = now;
         call.rebalance_target = None;
         call.tried_connections.clear();

@@ -150,7 +150,8 @@ impl<Id: Copy + Eq> Client<Id> {
         let heartbeat = Heartbeat {
             outbound_silence,
             is_late: is_link_late || lacks_dependency,
-            idle_interval: connection.idle_interval,
+            idle_interval: (connection.idle_interval)
+                .max(kiln_liveness::STARVED_INTERVAL * downlink.is_starved().into()),
         };
         (self.monitor).record_heartbeat(now, connection_index, heartbeat);
         connection.is_saturated = downlink.is_overloaded()

@@ -113,6 +113,17 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
+    /// Moves a call that its controller has shed to one with room. Returns whether there is one.
+    pub(super) fn evacuate_call(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        route: Route,
+    ) -> bool {
+        self.start_move(now, handle, route, Cause::PoorService);
+        self.calls[handle.index()].state != State::Attached(route)
+    }
+
     fn start_move(&mut self, now: Timestamp, handle: CallHandle, route: Route, cause: Cause) {
         let purpose = match cause {
             Cause::MissingDependency | Cause::BrokenLink => Purpose::Failover,

@@ -286,6 +286,7 @@ impl Controller {
             }
             Request::CarrierState(_)
             | Request::LatePacket(_)
+            | Request::OfferBacklog(_)
             | Request::TransferFailed(_)
             | Request::RenewLease(_) => {}
         }

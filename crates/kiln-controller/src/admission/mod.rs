@@ -47,6 +47,9 @@ const CPU_PLAN: CpuPlan = CpuPlan {
 /// The share of a call's CPU cost that starts with its first turn, in a controller and in the other roles.
 const CONTROLLER_DELAYED_SHARE: f64 = 0.2;
 const OTHER_ROLE_DELAYED_SHARE: f64 = 0.75;
+/// The backlogs of shed calls are logged at least at this rate, and at most at this multiple of the answer rate.
+const MIN_BACKLOG_RATE: f64 = 0.5;
+const MAX_BACKLOG_RATE_FACTOR: f64 = 8.0;
 /// Takeovers are accepted up to this multiple of the rating, which bounds memory.
 const TAKEOVER_FACTOR: usize = 8;
 const MIN_TAKEOVER_LIMIT: usize = 1024;
@@ -63,10 +66,12 @@ pub(crate) enum Refusal {
     Utilization,
     Cpu,
     Rate,
+    /// The audio of shed calls is not logged yet.
+    Backlog,
 }
 
 impl Refusal {
-    pub const NAMES: [&str; 7] = [
+    pub const NAMES: [&str; 8] = [
         "draining",
         "not_ready",
         "log",
@@ -74,6 +79,7 @@ impl Refusal {
         "utilization",
         "cpu",
         "rate",
+        "backlog",
     ];
 }
 
@@ -250,6 +256,31 @@ impl Admission {
             .min_by_key(|budget| budget.limit)
             .expect("the rating always has a budget");
         (budget.limit, budget.resource.into())
+    }
+
+    /// Returns the lowest proven capacity, in calls of this controller.
+    pub fn find_shortage(&self) -> Option<Budget> {
+        let (own_load, cluster_load) = (self.get_load(), self.compute_cluster_load());
+        let cpu = Budget {
+            capacity: self.cpu.get_capacity(),
+            ..Budget::new(Resource::ControllerCpu, own_load.limit)
+        };
+        let own_share = f64::from(own_load.call_count) / f64::from(cluster_load.call_count.max(1));
+        let pools = (self.pools.list_budgets(self.settings.planned_utilization))
+            .filter(|budget| budget.capacity < u32::MAX)
+            .map(|budget| Budget {
+                capacity: (own_share * f64::from(budget.capacity)).ceil() as u32,
+                ..budget
+            });
+        (pools.chain([cpu]))
+            .filter(|budget| (1..self.reservations.count).contains(&budget.capacity))
+            .min_by_key(|budget| budget.capacity)
+    }
+
+    /// Returns how many backlogs of shed calls may be logged in a second: one for each call that would fit.
+    pub fn compute_backlog_rate(&self) -> f64 {
+        let headroom = self.quota.0.saturating_sub(self.reservations.count);
+        f64::from(headroom).clamp(MIN_BACKLOG_RATE, MAX_BACKLOG_RATE_FACTOR * self.answer_rate)
     }
 
     /// Takes this controller's share of the cluster's headroom and rate. The quota changes only

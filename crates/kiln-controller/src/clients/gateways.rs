@@ -14,6 +14,10 @@ use super::{Clients, get_gateway_report};
 const QUIET_DRAIN_PERIOD: Duration = Duration::from_secs(15);
 
 impl Clients {
+    pub fn is_draining(&self, index: usize) -> bool {
+        get_gateway_report(&self[index]).is_draining
+    }
+
     pub fn is_gateway_live(&self, name: &str) -> bool {
         self.iter().any(|(index, client)| {
             client.gateway_name.as_deref() == Some(name)

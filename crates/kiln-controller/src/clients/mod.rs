@@ -149,6 +149,13 @@ impl Clients {
         pause
     }
 
+    /// Restarts the timeouts of the live clients, whose messages may be waiting unhandled.
+    pub fn excuse_silence(&mut self) {
+        for (index, _) in &self.connections {
+            self.monitor.excuse_silence(index);
+        }
+    }
+
     /// Returns whether a client has become `Down` since the last call.
     pub fn poll_client_loss(&mut self) -> bool {
         std::mem::take(&mut self.has_lost_client)

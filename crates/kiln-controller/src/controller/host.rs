@@ -188,6 +188,7 @@ impl Controller {
                 index,
                 Control::EndCall(EndCall {
                     reason: reason.into(),
+                    ..Default::default()
                 }),
             ),
             Output::LineClosed(reason) => {

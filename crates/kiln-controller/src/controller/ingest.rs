@@ -205,8 +205,12 @@ impl Controller {
             // The client repeats these after `Resumed`.
             (_, Some(index)) if self.calls[index].takeover.is_some() => {}
             (Kind::RequestRelease(_), Some(index)) => self.handle_release_request(index),
+            (Kind::OfferBacklog(_), Some(index)) => self.handle_backlog_offer(index, route),
             (Kind::Close(close), Some(index)) => {
                 let hosted = &mut self.calls[index];
+                if let Some(shed) = &mut hosted.shed {
+                    shed.record_source_end();
+                }
                 hosted.close_clock_us = close
                     .clock_us
                     .filter(|_| hosted.paths.get_feed_route() == Some(route));
@@ -227,11 +231,16 @@ impl Controller {
                 _ = self.advance_paths(index);
             }
             (Kind::EndSource(end), Some(index)) => {
+                // No other stream continues a shed call.
+                let reason = self.calls[index].shed.as_mut().map(|shed| {
+                    shed.record_source_end();
+                    CloseReason::PlatformFailure
+                });
                 let paths = &mut self.calls[index].paths;
                 if end.has_timed_out() {
                     paths.record_stream_timeout(route);
                 }
-                paths.end_source(route, end.frame_count, None);
+                paths.end_source(route, end.frame_count, reason);
                 _ = self.advance_paths(index);
             }
             (_, Some(index)) if !self.calls[index].paths.can_signal(route) => {}

@@ -5,6 +5,7 @@ mod hang_ups;
 mod host;
 mod ingest;
 mod opening;
+mod shedding;
 mod sources;
 mod status;
 mod table;
@@ -59,6 +60,7 @@ pub struct Controller {
     agents: Agents,
     operator_tools: OperatorTools,
     admission: Admission,
+    shedding: shedding::Shedding,
     /// Shared by all calls, and empty between inputs.
     media_effects: Vec<kiln_media::Effect>,
     /// Indexes of the calls whose term has started and whose records are not decoded yet.
@@ -110,6 +112,7 @@ impl Controller {
             operator_tools: OperatorTools::default(),
             scheduler,
             admission: Admission::new(settings.admission, now),
+            shedding: Default::default(),
             media_effects: Vec::new(),
             restoration_queue: VecDeque::new(),
             restoration_backlog_end: now,
@@ -248,6 +251,7 @@ impl Controller {
             self.check_gateways();
             self.advance_hang_ups();
             self.advance_drain();
+            self.advance_shedding();
             self.release_calls_without_workers();
         }
         self.advance_admission();
@@ -379,8 +383,10 @@ impl Controller {
             free_call_count: Some(self.count_free_slots(now).unwrap_or(0)),
             load: Some(self.report_load().into()),
             is_ringing: (!self.admission.ringing_calls.is_empty()).then_some(true),
+            is_starved: self.shedding.is_starved.then_some(true),
             is_draining: self.drain.is_some().then_some(true),
-            is_overloaded: (self.writer.is_slow(now)
+            is_overloaded: (self.shedding.is_starved
+                || self.writer.is_slow(now)
                 || self.is_busy_with_takeovers()
                 || self.admission.is_loop_busy())
             .then_some(true),

@@ -69,6 +69,15 @@ impl Controller {
                 && resume.resume_token.is_empty();
         let result = if hosted.resume_token.is_empty() {
             Err(RefusalReason::Unavailable)
+        } else if is_authorized
+            && hosted.shed.is_some()
+            && resume.leg.is_none()
+            && attachment.kind != SourceKind::Redundant
+        {
+            Err(match attachment.kind {
+                SourceKind::Stream => RefusalReason::Shed,
+                _ => RefusalReason::Superseded,
+            })
         } else if is_authorized {
             let view = GatewayView {
                 clients: &self.clients,
@@ -121,6 +130,9 @@ impl Controller {
         let Some(hosted @ HostedCall { call: Some(_), .. }) = self.calls.get_mut(index) else {
             return Ok(());
         };
+        if (hosted.shed.as_mut()).is_some_and(|shed| shed.defer_frames(client_index, frames)) {
+            return Ok(());
+        }
         let now = self.context.now;
         let view = GatewayView {
             clients: &self.clients,
@@ -246,6 +258,8 @@ impl Controller {
                     call.resume_playout(played, is_new_owner, context)
                 })?
             }
+            // The owner plays its apology without a lease, so only the end of its connection replaces it.
+            Effect::InviteOwner { owner: Some(_), .. } if self.calls[index].shed.is_some() => {}
             Effect::InviteOwner {
                 owner,
                 excluded,

@@ -14,6 +14,8 @@ macro_rules! define_metrics {
         pub(super) struct Metrics {
             $(pub $name: u64,)*
             pub refusal_counts: [u64; Refusal::NAMES.len()],
+            /// By the name of the resource.
+            pub shed_counts: std::collections::BTreeMap<&'static str, u64>,
             pub takeover_duration: Histogram,
         }
 
@@ -67,12 +69,18 @@ impl Controller {
     /// Returns how many new calls would be admitted now.
     pub(super) fn count_free_slots(&self, now: Timestamp) -> Result<u32, Refusal> {
         self.check_readiness(now)?;
+        if self.shedding.has_backlog || self.writer.count_background_calls() > 0 {
+            return Err(Refusal::Backlog);
+        }
         self.admission.count_free_slots()
     }
 
     /// Returns the load by which clients place calls. A controller that takes none adds no capacity.
     pub(super) fn report_load(&self) -> Load {
-        let load = self.admission.get_load();
+        let mut load = self.admission.get_load();
+        if self.shedding.is_starved {
+            load.limit = load.limit.min(load.call_count);
+        }
         Load {
             limit: if self.can_take_over() { load.limit } else { 0 },
             ..load
@@ -106,6 +114,9 @@ impl Controller {
             status
                 .counters
                 .insert(format!("refusals{{reason=\"{reason}\"}}"), count);
+        }
+        for (resource, count) in &self.metrics.shed_counts {
+            (status.counters).insert(format!("calls_shed{{resource=\"{resource}\"}}"), *count);
         }
         let gauges = [
             ("calls_active", f64::from(self.admission.reservations.count)),

@@ -39,6 +39,7 @@ pub(super) struct HostedCall {
     /// The latest clock of the client that feeds the log.
     pub client_clock_us: u64,
     pub agent: crate::agents::CallAgent,
+    pub shed: Option<Box<super::shedding::ShedCall>>,
     /// Each with the record count at which it is due, in log order.
     pub continuations: VecDeque<(u32, Continuation)>,
     /// `None` until a takeover completes.
@@ -83,6 +84,7 @@ impl HostedCall {
             close_clock_us: None,
             has_open_source: false,
             hang_up_confirmed_at: Timestamp::ZERO,
+            shed: None,
         }
     }
 }

@@ -7,6 +7,8 @@ use kiln_protocol::{FRAME_DURATION, Timestamp};
 /// The gateway cannot tell where a sentence ends, so the prompt waits for a long silence.
 const MIN_SILENCE: Duration = Duration::from_millis(4100);
 const MAX_DELAY: Duration = Duration::from_secs(30);
+/// The same in a shed call, whose caller may have begun a long account. The client retains 55 s.
+const MAX_FINAL_DELAY: Duration = Duration::from_secs(50);
 /// The longest packet time, with a margin.
 const MAX_CONTINUOUS_PACKET_AGE: Duration = Duration::from_millis(250);
 /// Less than `MIN_SILENCE`, so that a stream which moves during speech does not start the prompt.
@@ -17,6 +19,8 @@ pub(super) struct Apology {
     pub due_at: Timestamp,
     next_index: usize,
     pub started_at: Timestamp,
+    /// The controller has given the call up, so no other stream or controller will continue it.
+    pub is_final: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -31,6 +35,7 @@ impl Apology {
             due_at: now,
             next_index: 0,
             started_at: now,
+            is_final: false,
         }
     }
 
@@ -64,7 +69,12 @@ impl Apology {
     ) -> Option<Step> {
         if self.next_index < frame_count && (is_on_hold || caller_silence < MIN_SILENCE) {
             let silent_at = now + MIN_SILENCE.saturating_sub(caller_silence);
-            if is_on_hold || silent_at > self.started_at + MAX_DELAY {
+            let max_delay = if self.is_final {
+                MAX_FINAL_DELAY
+            } else {
+                MAX_DELAY
+            };
+            if is_on_hold || silent_at > self.started_at + max_delay {
                 (self.next_index, self.due_at) = (frame_count, now);
             } else {
                 self.due_at = self.due_at.max(silent_at);

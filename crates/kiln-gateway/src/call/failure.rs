@@ -34,7 +34,7 @@ impl Call {
         if self.is_discarding_caller() && !client.has_lease(now, self.handle) {
             return self.release_carrier(LegOutcome::Completed);
         }
-        if !client.is_stalled(now, self.handle) {
+        if !client.is_stalled(now, self.handle) && !client.is_shed(self.handle) {
             return self.cancel_apology(context);
         }
         match self.phase {
@@ -61,6 +61,18 @@ impl Call {
         }
     }
 
+    /// Tells the caller of a call that the controller has shed. The client retains her frames.
+    pub(super) fn handle_shedding(&mut self, now: Timestamp, context: &mut Context) {
+        if !self.role.serves_caller() {
+            return;
+        }
+        self.media.clear_audio(now, &mut self.timeline);
+        self.start_apology(now, context);
+        if let Some(apology) = &mut self.apology {
+            apology.is_final = true;
+        }
+    }
+
     pub(super) fn start_apology(&mut self, now: Timestamp, context: &mut Context) {
         context.metrics.stalled_count += u64::from(self.apology.is_none());
         self.apology.get_or_insert(Apology::new(now));
@@ -69,9 +81,13 @@ impl Call {
 
     /// Returns the call to the agent, unless the apology is complete and the carrier has been told.
     pub(super) fn cancel_apology(&mut self, context: &mut Context) {
-        if self.events.is_some() && !self.is_line_closed() && self.apology.take().is_some() {
+        if self.events.is_some() && !self.is_failure_final() && self.apology.take().is_some() {
             self.update_playout(context);
         }
+    }
+
+    fn is_failure_final(&self) -> bool {
+        self.is_line_closed() || self.apology.is_some_and(|apology| apology.is_final)
     }
 
     pub(super) fn release_carrier(&mut self, outcome: LegOutcome) {
@@ -83,7 +99,7 @@ impl Call {
         let is_released = self.phase == Phase::Released;
         self.apology = self.apology.filter(|_| self.is_open() || is_released);
         // Twilio's redirect may still continue the call, so the webhook that gives up says the apology.
-        let is_deferred = !matches!(self.media, Media::Rtp(..)) && !self.is_line_closed();
+        let is_deferred = !matches!(self.media, Media::Rtp(..)) && !self.is_failure_final();
         let Some(apology) = &mut self.apology else {
             return;
         };

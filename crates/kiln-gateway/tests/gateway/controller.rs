@@ -110,6 +110,7 @@ impl ControllerState {
     pub fn request_end(&mut self, reason: CloseReason) {
         self.send_control(Reply::EndCall(EndCall {
             reason: reason.into(),
+            ..Default::default()
         }));
     }
 
@@ -360,7 +361,13 @@ impl ControllerState {
             }
             (Request::LatePacket(packet), _) => self.late_packets.push(packet),
             (Request::TransferFailed(_), _) => self.transfer_failure_count += 1,
-            (Request::Rewind(_) | Request::RequestRelease(_) | Request::RenewLease(_), _) => {}
+            (
+                Request::Rewind(_)
+                | Request::OfferBacklog(_)
+                | Request::RequestRelease(_)
+                | Request::RenewLease(_),
+                _,
+            ) => {}
         }
         Ok(())
     }

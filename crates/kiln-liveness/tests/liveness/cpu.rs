@@ -344,7 +344,7 @@ fn one_long_pause_sheds_no_call() {
 }
 
 #[test]
-fn capacity_follows_a_loss_of_cpu_and_the_limit_recovers_within_25_s() {
+fn capacity_follows_a_loss_of_cpu_and_the_limit_recovers_within_8_s() {
     let mut model = ModelLoop::new();
     model.serve_calls(30, 1000, 1.0, 0.0);
     let &(limit, capacity) = model.serve_calls(2, 1000, 0.125, 0.0).last().unwrap();
@@ -352,7 +352,7 @@ fn capacity_follows_a_loss_of_cpu_and_the_limit_recovers_within_25_s() {
         limit < 250 && (240..=260).contains(&capacity),
         "{limit}, {capacity}"
     );
-    let budgets = model.serve_calls(25, 225, 1.0, 0.0);
+    let budgets = model.serve_calls(8, 225, 1.0, 0.0);
     assert!(
         matches!(budgets.last(), Some((1000.., u32::MAX))),
         "{budgets:?}"

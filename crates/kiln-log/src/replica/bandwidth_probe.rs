@@ -15,10 +15,12 @@ const REQUIRED_FACTOR: f64 = 1.3;
 const TESTED_FACTOR: f64 = 1.35;
 /// The consecutive samples after which a test has passed, or failed.
 const PASS_SAMPLE_COUNT: usize = 8;
-const FAIL_SAMPLE_COUNT: u32 = 4;
+const FAIL_SAMPLE_COUNT: u32 = 2;
+/// After this many, the disk has become slower, and earlier tests no longer count.
+const EXPIRY_SAMPLE_COUNT: u32 = 12;
 /// The range of the doubling delay after a failed test.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(120);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub(super) struct BandwidthProbe {
@@ -34,30 +36,35 @@ pub(super) struct BandwidthProbe {
 }
 
 impl BandwidthProbe {
+    /// The disk was written for `written_count` calls, which shed calls and padding make differ from `call_count`.
     /// The padding never exceeds the load of `rated_call_count`, so it cannot slow a disk that is fast enough for that.
     pub fn record_sample(
         &mut self,
         call_count: u32,
+        written_count: f64,
         rated_call_count: u32,
         is_late: bool,
         now: Timestamp,
     ) {
         self.carried_counts.rotate_right(1);
-        self.carried_counts[0] = f64::from(!is_late) * (f64::from(call_count) + self.padding_count);
+        self.carried_counts[0] =
+            f64::from(!is_late) * (f64::from(call_count) + self.padding_count).min(written_count);
         let carried_count = self.carried_counts.into_iter().fold(f64::MAX, f64::min);
         self.tested_count = self.tested_count.max(carried_count);
         let [required_count, test_count] = [REQUIRED_FACTOR, TESTED_FACTOR]
             .map(|factor| (factor * f64::from(call_count)).min(rated_call_count.into()));
         self.retry.take_if(|_| carried_count >= required_count);
-        self.late_sample_count =
-            u32::from(is_late && self.padding_count > 0.0) * (self.late_sample_count + 1);
-        if self.late_sample_count >= FAIL_SAMPLE_COUNT {
+        self.late_sample_count = u32::from(is_late) * (self.late_sample_count + 1);
+        if self.late_sample_count >= EXPIRY_SAMPLE_COUNT {
+            (self.tested_count, self.retry) = (0.0, Some((now, MIN_RETRY_DELAY / 2)));
+        } else if self.late_sample_count >= FAIL_SAMPLE_COUNT && self.padding_count > 0.0 {
             let delay = self
                 .retry
                 .map_or(MIN_RETRY_DELAY, |(_, delay)| MAX_RETRY_DELAY.min(2 * delay));
             self.retry = Some((now + delay, delay));
         }
         let is_due = call_count >= MIN_NODE_LIMIT
+            && self.late_sample_count < FAIL_SAMPLE_COUNT
             && self.tested_count < required_count
             && self.retry.is_none_or(|(time, _)| now >= time);
         self.padding_count = f64::from(is_due) * (test_count - f64::from(call_count)).max(0.0);
@@ -86,6 +93,7 @@ mod tests {
             let is_late = f64::from(call_count) + probe.padding_count > get_cap(time_ms / 1000);
             probe.record_sample(
                 call_count,
+                f64::MAX,
                 RATED_CALL_COUNT,
                 is_late,
                 Timestamp::from_millis(time_ms),
@@ -108,10 +116,7 @@ mod tests {
                 (0.7..0.95).contains(&(f64::from(call_count) / cap)),
                 "call_count {call_count}"
             );
-            assert!(
-                late_count <= 8 * FAIL_SAMPLE_COUNT,
-                "late_count {late_count}"
-            );
+            assert!(late_count <= 60, "late_count {late_count}");
         }
     }
 
@@ -120,6 +125,32 @@ mod tests {
         let (call_count, late_count, padded_s) = offer_calls(|_| RATED_CALL_COUNT as f64 + 40.0);
         assert_eq!((call_count, late_count), (RATED_CALL_COUNT, 0));
         assert!(padded_s <= 25);
+    }
+
+    #[test]
+    fn disk_that_has_become_slower_is_tested_again_and_its_recovery_is_found() {
+        let (mut probe, mut call_count) = (BandwidthProbe::default(), RATED_CALL_COUNT);
+        for time_ms in (0..230_000).step_by(250) {
+            let cap = if (10_000..200_000).contains(&time_ms) {
+                1000.0
+            } else {
+                1e6
+            };
+            let is_late = f64::from(call_count) + probe.padding_count > cap;
+            let now = Timestamp::from_millis(time_ms);
+            probe.record_sample(call_count, f64::MAX, RATED_CALL_COUNT, is_late, now);
+            match time_ms {
+                15_000 => call_count = 600,
+                15_001..200_000 => assert!(call_count < 1000, "time_ms {time_ms}"),
+                _ => {}
+            }
+            call_count =
+                (probe.compute_limit().min(RATED_CALL_COUNT)).clamp(call_count, call_count + 40);
+        }
+        assert!(
+            call_count >= RATED_CALL_COUNT * 95 / 100,
+            "call_count {call_count}"
+        );
     }
 
     #[test]

@@ -29,6 +29,8 @@ const JOURNAL_HORIZON_S: f64 = 300.0;
 const GROWTH_SAMPLE_COUNTS: [usize; 3] = [40, 240, 1200];
 /// What an open call appends while the archive works.
 const USUAL_CALL_BYTES_PER_S: f64 = 10_000.0;
+/// The same in a sample with few records.
+const MIN_CALL_BYTES_PER_S: f64 = 9_000.0;
 /// The same with the agent's audio, as in an outage. Space is allocated by segments, so a faster growth is only rounding.
 pub(super) const CALL_BYTES_PER_S: f64 = 14_000.0;
 /// How much of an open call the journal holds while the archive works.
@@ -45,6 +47,8 @@ pub(super) struct CallLimit {
     pub is_disk_insufficient: bool,
     probe: BandwidthProbe,
     padded_at: Timestamp,
+    /// Its time and `appended_bytes`.
+    last_sample: (Timestamp, u64),
     journal: LimitEstimator,
     /// The journal's size less the open calls' working set, newest first.
     backlog_samples: VecDeque<(Timestamp, f64)>,
@@ -61,17 +65,19 @@ impl CallLimit {
             is_disk_insufficient: false,
             probe: BandwidthProbe::default(),
             padded_at: Timestamp::ZERO,
+            last_sample: Default::default(),
             journal: LimitEstimator::default(),
             backlog_samples: VecDeque::new(),
         }
     }
 
-    /// `sync_delay` is the median time from an append to its sync.
+    /// `sync_delay` is the median time from an append to its sync, and `appended_bytes` the journal's total.
     pub fn record_disk_sample(
         &mut self,
         call_count: usize,
         sync_delay: Duration,
         usage: &Usage,
+        appended_bytes: u64,
         now: Timestamp,
     ) {
         self.call_count = call_count as u32;
@@ -85,7 +91,17 @@ impl CallLimit {
         self.bandwidth
             .record_sample(call_count, utilization / planned_utilization);
         let is_late = utilization > planned_utilization;
-        (self.probe).record_sample(self.call_count, self.rated_call_count, is_late, now);
+        let (sampled_at, earlier_bytes) =
+            std::mem::replace(&mut self.last_sample, (now, appended_bytes));
+        let bytes_per_s =
+            (appended_bytes - earlier_bytes) as f64 / (now - sampled_at).as_secs_f64();
+        (self.probe).record_sample(
+            self.call_count,
+            bytes_per_s / MIN_CALL_BYTES_PER_S,
+            self.rated_call_count,
+            is_late,
+            now,
+        );
 
         let append_rate = call_count * CALL_BYTES_PER_S;
         let backlog = usage.used_bytes as f64 - append_rate * WORKING_SET_S;
@@ -191,6 +207,7 @@ mod tests {
                 call_count,
                 Duration::ZERO,
                 &usage,
+                time_ms << 20,
                 Timestamp::from_millis(time_ms),
             );
             free_bytes = quota_bytes.saturating_sub(usage.used_bytes);
@@ -232,7 +249,7 @@ mod tests {
                 let delay = Duration::from_millis(fixed_delay_ms)
                     .div_f64((1.0 - f64::from(call_count) / max_call_count).max(0.001));
                 let now = Timestamp::from_millis(time_ms);
-                limit.record_disk_sample(call_count as usize, delay, &usage, now);
+                limit.record_disk_sample(call_count as usize, delay, &usage, time_ms << 20, now);
                 call_count += (limit.compute_load())
                     .map_or(u32::MAX, Load::compute_headroom)
                     .min(100);

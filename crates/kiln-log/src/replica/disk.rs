@@ -8,6 +8,7 @@ use kiln_store::{Event, JournalPair, Location, Position};
 use zerocopy::IntoBytes;
 
 use super::HEARTBEAT_INTERVAL;
+use super::sync_latency::SyncLatency;
 use crate::extent::{AddressMap, Extents};
 use crate::wire::{BatchHeader, Body, CallState, SPILL_TAG, encode_control};
 
@@ -38,6 +39,7 @@ pub(super) struct Disk {
     /// Totals of appended bytes.
     pub entry_bytes: u64,
     pub checkpoint_bytes: u64,
+    pub latency: SyncLatency,
     /// Applies once the checkpoint journal is synced to the position.
     pending_deletion: Option<(Position, NeededSegments)>,
     seal_deadlines: [Timestamp; 2],
@@ -64,6 +66,7 @@ impl Disk {
             addresses,
             entry_bytes: 0,
             checkpoint_bytes: 0,
+            latency: SyncLatency::default(),
             pending_deletion: None,
             seal_deadlines: [now; 2],
             checked_position: Position::default(),
@@ -142,12 +145,19 @@ impl Disk {
         self.checkpoint_bytes += u64::from(location.length);
     }
 
+    /// Syncs the appended entries, as soon as the sync in flight has ended.
+    pub fn start_sync(&mut self, now: Timestamp) {
+        self.journals.entries.commit();
+        self.latency.record_start(self.entry_bytes, now);
+    }
+
     /// Returns the next completion of either journal.
     pub fn poll_event(&mut self, now: Timestamp) -> Option<Event> {
         let event = self.journals.entries.poll_event();
         if let Some(Event::Synced(_)) = event {
             self.progress_at = now;
             self.record_sync(now);
+            self.latency.record_end(now);
         } else if let Some(started_at) = self.sync_started_at {
             // The backlog grows most while the longest sync is in flight, so its end is not awaited.
             let [_, first, second] = self.sync_durations;

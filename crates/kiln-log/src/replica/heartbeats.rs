@@ -91,11 +91,16 @@ impl Replica {
             (self.writers).record_load(connection, kiln_liveness::Load { call_count, limit });
         }
         if let Some(count) = hello.unanswered_count {
-            self.writers.record_unanswered_count(connection, count, now);
+            self.writers
+                .record_unanswered_count(connection, count, hello.is_starved(), now);
         }
         if is_new || hello.unanswered_count.is_some() {
-            self.outbox
-                .send_control(connection, Body::Status(self.announced_status.clone()));
+            let status = ReplicaStatus {
+                echoed_clock_us: hello.clock_us,
+                sync_latency_us: Some(self.disk.latency.get_latency().as_micros() as u32),
+                ..self.announced_status.clone()
+            };
+            self.outbox.send_control(connection, Body::Status(status));
         }
     }
 
@@ -249,6 +254,8 @@ impl Replica {
             is_yielding_uploads: self.yielding.is_behind(now).then_some(true),
             upload_share: Some(self.yielding.upload_share()),
             upload_lag_ms: None,
+            echoed_clock_us: None,
+            sync_latency_us: None,
             group: self.id.group.into(),
             slot: self.id.slot.into(),
             incarnation: self.incarnation,

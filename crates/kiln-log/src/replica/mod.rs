@@ -29,6 +29,7 @@ mod reload;
 mod rewrite;
 mod sequences;
 mod settings;
+mod sync_latency;
 mod upload_backoff;
 mod writers;
 mod yielding;
@@ -53,6 +54,8 @@ use self::disk::Disk;
 use self::outbox::Outbox;
 pub(crate) use self::peers::Peers;
 use self::rewrite::{FullCheckpoint, RewriteSchedule};
+#[cfg(test)]
+pub(crate) use self::sync_latency::SyncLatency;
 use self::writers::Writers;
 use crate::incarnation::{IncarnationSet, Origin, build_incarnation};
 use crate::stored_log::StoredLog;
@@ -310,7 +313,7 @@ impl Replica {
             .send_synced_votes(&self.disk.journals.entries, self.incarnations.digest());
         if self.phase == Phase::Stopped {
             // A commit is deferred while an earlier write is in flight.
-            self.disk.journals.entries.commit();
+            self.disk.start_sync(now);
             return Ok(());
         }
         self.disk.delete_replaced_segments();
@@ -330,7 +333,7 @@ impl Replica {
         self.start_catch_up_jobs(now);
         self.disk
             .append_padding(|| self.call_limit.take_padding_bytes(now));
-        self.disk.journals.entries.commit();
+        self.disk.start_sync(now);
         Ok(())
     }
 
@@ -362,7 +365,7 @@ impl Replica {
         let (call_count, usage) = (self.open_call_count(), self.disk.journals.usage());
         let limit = &mut self.call_limit;
         limit.cpu.record_sample(call_count, event_loop, machine);
-        limit.record_disk_sample(call_count, sync_delay, &usage, now);
+        limit.record_disk_sample(call_count, sync_delay, &usage, self.disk.entry_bytes, now);
         let added_delay = sync_delay.saturating_sub(limit.fixed_sync_delay);
         if !self.archiver.is_remote {
             (self.upload_backoff).record_sample(added_delay, self.disk.is_overloaded(now), now);

@@ -26,6 +26,7 @@ struct WriterLink {
     is_closed: bool,
     /// The writer gets no votes, so its messages do not show that it serves its calls.
     is_one_way: bool,
+    is_starved: bool,
     load: Load,
 }
 
@@ -74,6 +75,7 @@ impl Writers {
             is_closed: false,
             is_one_way: false,
             load: Load::UNKNOWN,
+            is_starved: false,
         };
         self.monitor.add_peer(self.links.insert(link));
         self.record_message(connection, now);
@@ -83,10 +85,12 @@ impl Writers {
         &mut self,
         connection: ConnectionId,
         count: u32,
+        is_starved: bool,
         now: Timestamp,
     ) {
         if let Some(index) = self.find_index(connection) {
             self.links[index].is_one_way = count >= MAX_UNANSWERED_COUNT;
+            self.links[index].is_starved = is_starved;
             self.record_message(connection, now);
         }
     }
@@ -103,8 +107,12 @@ impl Writers {
             .filter(|&index| !self.links[index].is_closed && !self.links[index].is_one_way)
         {
             self.links[index].heard_at = now;
-            self.monitor
-                .record_heartbeat(now, index, Heartbeat::default());
+            let heartbeat = Heartbeat {
+                idle_interval: kiln_liveness::STARVED_INTERVAL
+                    * self.links[index].is_starved.into(),
+                ..Default::default()
+            };
+            self.monitor.record_heartbeat(now, index, heartbeat);
         }
     }
 

@@ -38,6 +38,18 @@ impl Default for WriterSettings {
     }
 }
 
+/// The order in which calls get a congested group's bandwidth. Within one priority, older calls go first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The caller is giving or withholding consent.
+    Consent,
+    /// A caller waits for the call's entries.
+    #[default]
+    Conversation,
+    /// Nobody waits, so the call gets only spare bandwidth.
+    Background,
+}
+
 /// Names a call in one writer, until `release_call`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallHandle(pub(super) u32);

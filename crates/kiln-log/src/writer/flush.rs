@@ -1,18 +1,50 @@
 //! Decides when a call's entries join its group's batch, and when a batch is sent.
 //!
 //! A run is encoded as its last frame is appended, while the call is in the cache. That also
-//! spreads the load on the replicas evenly over time.
+//! spreads the load on the replicas evenly over time. While a group's window is full, whole calls
+//! wait in the order of their priority, so a shortage starves the newest and delays no other.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 
-use super::{CallKey, Flush, Writer, find_call};
+use super::{CallHandle, CallKey, Flush, Priority, Writer, find_call};
 
 /// A batch without an immediate record is sent at most once in this many flush intervals.
 const DEFERRED_INTERVAL_FACTOR: u64 = 2;
 
 impl Writer {
+    /// Sets the priority of a call that this writer owns.
+    pub fn set_priority(&mut self, handle: CallHandle, priority: Priority) {
+        let Some(call) = self.calls.get_mut(handle.index()) else {
+            return;
+        };
+        let Some(tail) = call.tail.as_mut().filter(|tail| tail.priority != priority) else {
+            return;
+        };
+        tail.priority = priority;
+        let group = &mut self.groups[usize::from(call.group_index)];
+        group.background_count -= usize::from(call.is_background);
+        call.is_background = priority == Priority::Background;
+        group.background_count += usize::from(call.is_background);
+        if std::mem::take(&mut tail.is_deferred) {
+            self.urgent_calls.push(call.key);
+        }
+    }
+
+    /// Returns whether any call waits for a group's window, other than in the background.
+    pub fn is_congested(&self) -> bool {
+        (self.groups.iter()).any(|group| !group.deferred_calls.is_empty())
+    }
+
+    /// Counts the background calls that wait for spare bandwidth.
+    pub fn count_background_calls(&self) -> usize {
+        (self.groups.iter())
+            .map(|group| group.background_calls.len())
+            .sum()
+    }
+
     /// Returns when [`Self::flush_calls`] next has work.
     pub(super) fn compute_flush_deadline(&self) -> Timestamp {
         let lingering_call = self.lingering_calls.front();
@@ -72,15 +104,31 @@ impl Writer {
         let Some(tail) = call.tail.as_mut().filter(|tail| tail.has_unsent_entries()) else {
             return;
         };
-        let must_wait =
-            group.is_congested || (flush == Flush::Deferred && !group.deferred_calls.is_empty());
-        if must_wait && tail.sent_count.is_some() {
-            if !std::mem::replace(&mut tail.is_deferred, true) {
-                group.deferred_calls.push_back(key);
-            }
-            return;
+        let is_background = tail.priority == Priority::Background;
+        let must_wait = is_background || group.is_congested || !group.deferred_calls.is_empty();
+        if !must_wait || tail.sent_count.is_none() {
+            return self.encode_call(key);
         }
-        tail.encode_unsent(key, &mut group.batch, self.now);
+        match (
+            std::mem::replace(&mut tail.is_deferred, true),
+            is_background,
+        ) {
+            (true, _) => {}
+            (false, true) => group.background_calls.push_back(key),
+            (false, false) => {
+                (group.deferred_calls).push(Reverse((tail.priority, tail.call_id.unix_ms(), key)))
+            }
+        }
+    }
+
+    #[inline]
+    fn encode_call(&mut self, key: CallKey) {
+        let call = &mut self.calls[key.handle.index()];
+        let group = &mut self.groups[usize::from(call.group_index)];
+        if let Some(tail) = &mut call.tail {
+            group.window.record_entries(tail.count_unsent_entries());
+            tail.encode_unsent(key, &mut group.batch, self.now);
+        }
         if group.batch.is_full() {
             group.flush_batch(&mut self.outbox, self.now);
         }
@@ -94,17 +142,39 @@ impl Writer {
             self.encode_or_defer_call(key, Flush::Immediate);
         }
         for group_index in 0..self.groups.len() {
-            while !self.groups[group_index].is_congested
-                && let Some(key) = self.groups[group_index].deferred_calls.pop_front()
-            {
-                if let Some(tail) =
-                    find_call(&mut self.calls, key).and_then(|call| call.tail.as_mut())
-                {
-                    tail.is_deferred = false;
-                    self.encode_or_defer_call(key, Flush::Immediate);
-                }
+            while let Some(key) = self.poll_waiting_call(group_index) {
+                self.encode_call(key);
+                let group = &mut self.groups[group_index];
+                group.is_batch_urgent = true;
+                group.update_congestion(&self.outbox, now);
             }
         }
+    }
+
+    /// Removes the waiting call of the highest priority, if the group's window has room for it.
+    fn poll_waiting_call(&mut self, group_index: usize) -> Option<CallKey> {
+        let group = &mut self.groups[group_index];
+        while !group.is_congested {
+            let (priority, key) = match group.deferred_calls.pop() {
+                Some(Reverse((priority, _, key))) => (priority, key),
+                None => (Priority::Background, group.background_calls.pop_front()?),
+            };
+            // An entry is stale if its call has been released or has changed its priority.
+            let Some(tail) = (find_call(&mut self.calls, key).and_then(|call| call.tail.as_mut()))
+                .filter(|tail| tail.is_deferred && tail.priority == priority)
+            else {
+                continue;
+            };
+            if priority == Priority::Background
+                && !group.window.take_background_bytes(tail.pending_bytes())
+            {
+                group.background_calls.push_front(key);
+                break;
+            }
+            tail.is_deferred = false;
+            return Some(key);
+        }
+        None
     }
 
     fn has_urgent_work(&self) -> bool {
@@ -114,7 +184,7 @@ impl Writer {
             || self
                 .groups
                 .iter()
-                .any(|group| !group.deferred_calls.is_empty())
+                .any(|group| !group.deferred_calls.is_empty() || !group.background_calls.is_empty())
     }
 
     fn get_deferred_interval(&self) -> Duration {

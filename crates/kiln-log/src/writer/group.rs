@@ -1,6 +1,7 @@
 //! The writer's connections to one log group, and the batches in flight on them.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,8 @@ use zerocopy::IntoBytes;
 
 use super::agent_audio::AudioRoutes;
 use super::health::Health;
-use super::{CallKey, OpenError, WriterStatistics};
+use super::window::{Demand, Window};
+use super::{CallKey, OpenError, Priority, WriterStatistics};
 use crate::REPLICA_COUNT;
 use crate::incarnation::{IncarnationSet, InitialReplica, Origin};
 use crate::run::OutgoingRun;
@@ -24,13 +26,6 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
-/// A strained group admits as many calls as it has in this time, about a call's duration, so that
-/// its load stays level. Refusing only once it is slow would overshoot during a surge.
-const STRAINED_TURNOVER: Duration = Duration::from_secs(100);
-/// The calls of this much of that time may arrive at once, so that a short strain refuses none.
-const STRAINED_BURST: Duration = Duration::from_secs(4);
-/// Fewer calls than this are not the cause of a group's latency.
-const MIN_STRAINED_CALL_COUNT: usize = 50;
 /// A group at its call limit gets a call only if all are.
 const FULL_GROUP_COST: usize = usize::MAX / 2;
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
@@ -78,6 +73,7 @@ struct InFlightBatch {
     sequence: u64,
     sent_at: Timestamp,
     byte_count: usize,
+    is_retransmission: bool,
     run_ends: Arc<[RunEnd]>,
 }
 
@@ -94,6 +90,9 @@ pub(super) struct Link {
     in_flight_bytes: usize,
     has_overflowed: bool,
     health: Health,
+    sync_latency: Duration,
+    /// Of the latest heartbeats. The shortest leaves out pauses.
+    round_trips: [Duration; 4],
 }
 
 impl Link {
@@ -107,11 +106,12 @@ impl Link {
             in_flight_bytes: 0,
             has_overflowed: false,
             health: Health::default(),
+            sync_latency: Duration::ZERO,
+            round_trips: Default::default(),
         }
     }
 
-    /// Removes the oldest batch, which `reply` must be for, and returns its runs.
-    pub fn complete_batch(&mut self, reply: &AppendReply, now: Timestamp) -> Option<Arc<[RunEnd]>> {
+    fn complete_batch(&mut self, reply: &AppendReply, now: Timestamp) -> Option<InFlightBatch> {
         let batch = self
             .in_flight
             .pop_front_if(|batch| batch.sequence == reply.sequence)?;
@@ -132,7 +132,7 @@ impl Link {
         );
         self.in_flight_bytes -= batch.byte_count;
         self.has_overflowed &= !self.in_flight.is_empty();
-        Some(batch.run_ends)
+        Some(batch)
     }
 
     /// Whether the replica has answered every batch that was sent at or before `time`.
@@ -194,6 +194,7 @@ pub(super) struct Outbox {
     pub writer_id: u64,
     /// The load that heartbeats carry, and when it was set.
     pub load: Option<(kiln_liveness::Load, Timestamp)>,
+    pub is_starved: bool,
     next_sequence: u64,
     max_in_flight_bytes: usize,
 }
@@ -205,6 +206,7 @@ impl Outbox {
             statistics: WriterStatistics::default(),
             writer_id,
             load: None,
+            is_starved: false,
             next_sequence: 0,
             max_in_flight_bytes,
         }
@@ -224,13 +226,15 @@ impl Outbox {
         self.send_control(link, Body::WriterHello(hello));
     }
 
-    pub fn send_heartbeat(&mut self, link: &mut Link) {
+    pub fn send_heartbeat(&mut self, link: &mut Link, now: Timestamp) {
         let hello = WriterHello {
             incarnations: Vec::new(),
             writer_id: self.writer_id,
             unanswered_count: Some(link.unanswered_count),
             call_count: self.load.map(|(load, _)| load.call_count),
             call_limit: self.load.map(|(load, _)| load.limit),
+            clock_us: Some(now.as_micros()),
+            is_starved: self.is_starved.then_some(true),
         };
         link.unanswered_count += 1;
         self.send_control(link, Body::WriterHello(hello));
@@ -265,6 +269,7 @@ impl Outbox {
                 sequence,
                 sent_at: now,
                 byte_count: message.len(),
+                is_retransmission,
                 run_ends: run_ends.clone(),
             });
             link.has_overflowed = link.in_flight_bytes > self.max_in_flight_bytes;
@@ -280,15 +285,18 @@ pub(super) struct Group {
     pub batch: BatchBuilder,
     /// The calls of this writer in the group.
     pub call_count: usize,
-    /// When a strained group admits its next call.
-    next_open_at: Timestamp,
+    /// Those of them with [`Priority::Background`].
+    pub background_count: usize,
+    pub window: Window,
     pub flushed_at: Timestamp,
     /// `batch` has an entry that is sent with the next flush of immediate records.
     pub is_batch_urgent: bool,
     /// As of the last [`Self::update_congestion`].
     pub is_congested: bool,
-    /// The calls whose entries wait for the congestion to end, oldest first.
-    pub deferred_calls: VecDeque<CallKey>,
+    /// The calls whose entries wait for the window, each with its priority and its start in Unix milliseconds.
+    pub deferred_calls: BinaryHeap<Reverse<(Priority, u64, CallKey)>>,
+    /// The same for [`Priority::Background`], in the order of arrival.
+    pub background_calls: VecDeque<CallKey>,
     /// The sequences of recent batches whose runs are all committed, each at its remainder. Further
     /// votes on them change nothing.
     pub committed_batches: [Option<u64>; 32],
@@ -317,6 +325,11 @@ impl Group {
             if status.is_falling_behind() {
                 link.health.record_falling_behind(now);
             }
+            if let Some(clock_us) = status.echoed_clock_us {
+                link.round_trips.rotate_right(1);
+                link.round_trips[0] = now - Timestamp::from_micros(clock_us);
+                link.sync_latency = Duration::from_micros(status.sync_latency_us().into());
+            }
             link.status = status;
         }
         for link in self.links.iter().flatten() {
@@ -330,23 +343,67 @@ impl Group {
         has_changed
     }
 
-    /// Checks if a quorum needs a replica that is close to its in-flight limit. Entries then wait in
-    /// their calls: an overflow would add retransmissions to the load of an overloaded disk.
+    /// Checks if a quorum needs a replica whose window is full. Entries then wait in their calls.
     pub fn update_congestion(&mut self, outbox: &Outbox, now: Timestamp) {
-        let count_links = |predicate: &dyn Fn(&Link) -> bool| {
-            self.links
-                .iter()
-                .flatten()
-                .filter(|link| predicate(link))
-                .count()
-        };
-        let has_capacity = |link: &Link| {
-            !link.has_overflowed && link.in_flight_bytes < outbox.max_in_flight_bytes / 4
-        };
-        self.is_congested = count_links(&|link| !has_capacity(link)) > 0
-            && count_links(&|link| has_capacity(link) && !link.health.is_lagging(now))
-                <= REPLICA_COUNT / 2
-            && count_links(&|_| true) > REPLICA_COUNT / 2;
+        let mut byte_counts = self.links.each_ref().map(|link| {
+            link.as_ref().map(|link| match link.has_overflowed {
+                true => usize::MAX,
+                false => link.in_flight_bytes,
+            })
+        });
+        let most_bytes = byte_counts.into_iter().max().flatten();
+        let link_count = byte_counts.iter().flatten().count();
+        // A lagging replica answers quickly, but its answers are no votes.
+        for (byte_count, link) in byte_counts.iter_mut().zip(&self.links) {
+            if link.as_ref().is_none_or(|link| link.health.is_lagging(now)) {
+                *byte_count = most_bytes;
+            }
+        }
+        byte_counts.sort_unstable();
+        let byte_count = byte_counts[REPLICA_COUNT / 2].unwrap_or(0);
+        let demand = self.measure_demand();
+        // An overflow would add retransmissions to the load of an overloaded disk.
+        self.is_congested = link_count > REPLICA_COUNT / 2
+            && (byte_count >= outbox.max_in_flight_bytes / 4
+                || !(self.window).check_room(byte_count + self.batch.byte_count(), demand, now));
+    }
+
+    fn measure_demand(&self) -> Demand {
+        let mut latencies = self.links.each_ref().map(|link| {
+            let link = link.as_ref().filter(|link| link.is_answering())?;
+            Some(link.sync_latency + link.round_trips.into_iter().min()?)
+        });
+        latencies.sort_unstable();
+        let quorum_latencies = latencies.into_iter().flatten().take(REPLICA_COUNT / 2 + 1);
+        Demand {
+            call_count: self.call_count - self.background_count,
+            is_waiting: !self.deferred_calls.is_empty(),
+            latency: quorum_latencies.last().unwrap_or_default(),
+        }
+    }
+
+    /// Removes the oldest batch of `slot`, which `reply` must be for, and returns its runs.
+    pub fn complete_batch(
+        &mut self,
+        slot: usize,
+        reply: &AppendReply,
+        now: Timestamp,
+    ) -> Option<Arc<[RunEnd]>> {
+        let link = (self.links[slot].as_mut())
+            .filter(|link| link.incarnation_digest == Some(reply.incarnation_digest))?;
+        let InFlightBatch {
+            sent_at,
+            is_retransmission,
+            run_ends,
+            ..
+        } = link.complete_batch(reply, now)?;
+        let answered_links = (self.links.iter().flatten())
+            .filter(|link| !link.has_overflowed && link.has_answered_through(sent_at));
+        if !is_retransmission && answered_links.count() > REPLICA_COUNT / 2 {
+            self.window
+                .record_reply(sent_at, self.measure_demand(), now);
+        }
+        Some(run_ends)
     }
 
     /// The time that a request currently waits at the second fastest replica that is not lagging.
@@ -429,11 +486,7 @@ impl Group {
     /// Returns the cost of opening a call here; the cheapest group is chosen. A group without
     /// three healthy replicas gets calls only while it has a quarter of the load of the others.
     /// Spreading a writer's calls over all groups keeps the rate of each connection low.
-    pub fn compute_open_cost(
-        &self,
-        limits_growth: bool,
-        now: Timestamp,
-    ) -> Result<usize, OpenError> {
+    pub fn compute_open_cost(&self, now: Timestamp) -> Result<usize, OpenError> {
         let count_quorums = |predicate: &dyn Fn(&Link) -> bool| {
             let qualifies = |slot: usize| {
                 self.links[slot]
@@ -444,32 +497,21 @@ impl Group {
                 .filter(|&(first, second)| qualifies(first) && qualifies(second))
                 .count()
         };
-        let is_growing =
-            limits_growth && self.call_count >= MIN_STRAINED_CALL_COUNT && now < self.next_open_at;
-        if count_quorums(&|link| !(is_growing && link.health.is_strained(now))) == 0 {
+        if count_quorums(&|_| true) == 0 {
             return Err(OpenError::NoQuorum);
         }
         if count_quorums(&|link| link.status.has_capacity) == 0 {
             return Err(OpenError::DiskFull);
         }
-        if count_quorums(&|link| !link.status.is_full()) == 0 {
+        if self.window.get_capacity().is_some()
+            || count_quorums(&|link| !link.status.is_full()) == 0
+        {
             return Ok(FULL_GROUP_COST + self.call_count);
         }
         let is_healthy =
             count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded)
                 == SLOT_PAIRS.len();
         Ok((self.call_count + 1) * if is_healthy { 1 } else { 4 })
-    }
-
-    /// Counts a new call against the admission rate of a strained group.
-    pub fn record_open(&mut self, now: Timestamp) {
-        let links = self.links.iter().flatten();
-        let quick_links =
-            links.filter(|link| link.is_responsive(now) && !link.health.is_strained(now));
-        if self.call_count >= MIN_STRAINED_CALL_COUNT && quick_links.count() <= REPLICA_COUNT / 2 {
-            self.next_open_at = self.next_open_at.max(now - STRAINED_BURST)
-                + STRAINED_TURNOVER / self.call_count as u32;
-        }
     }
 
     /// Whether every slot has an incarnation other than that of `origin`. None of them creates the call.

@@ -124,7 +124,7 @@ impl Health {
         now < self.omitted_until
     }
 
-    pub fn is_strained(&self, now: Timestamp) -> bool {
+    fn is_strained(&self, now: Timestamp) -> bool {
         now < self.strained.exceeded_until
     }
 

@@ -11,6 +11,7 @@ mod retirement;
 mod sequence;
 mod tail;
 mod takeover;
+mod window;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -46,7 +47,7 @@ const JITTER_ALLOWANCE: Duration = Duration::from_millis(10);
 const FIRST_TERM: u32 = 1;
 
 /// Names one round of requests for one call, so that a late reply is ignored.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct CallKey {
     handle: CallHandle,
     generation: u32,
@@ -79,6 +80,8 @@ struct Call {
     adopted_frames: Bytes,
     stall: Stall,
     audio: CallAudio,
+    /// The call counts in its group's `background_count`.
+    is_background: bool,
 }
 
 #[inline]
@@ -265,7 +268,7 @@ impl Writer {
                 .iter_mut()
                 .flat_map(|group| group.links.iter_mut().flatten())
             {
-                self.outbox.send_heartbeat(link);
+                self.outbox.send_heartbeat(link, now);
             }
         }
         if now >= self.tick_deadline {
@@ -339,14 +342,22 @@ impl Writer {
         })
     }
 
+    /// Sets whether the replicas are told that this writer's messages will be late.
+    pub fn set_starved(&mut self, is_starved: bool) {
+        if is_starved != self.outbox.is_starved {
+            self.heartbeat_deadline = Timestamp::ZERO;
+        }
+        self.outbox.is_starved = is_starved;
+    }
+
     /// Totals since the writer was created.
     pub fn statistics(&self) -> WriterStatistics {
         self.outbox.statistics
     }
 
-    /// Returns whether a group accepts calls. One that is close to saturation limits their rate.
+    /// Returns whether a group accepts calls.
     pub fn can_open(&self, now: Timestamp) -> bool {
-        self.choose_group(false, now).is_ok()
+        self.choose_group(now).is_ok()
     }
 
     /// Returns the calls, of all writers, that the groups can serve.
@@ -355,6 +366,16 @@ impl Writer {
             .iter()
             .map(|group| group.compute_call_limit(now))
             .fold(0, u32::saturating_add)
+    }
+
+    /// Lists each group that has a standing queue, with this writer's calls that it can serve.
+    pub fn list_capacities(&self) -> impl Iterator<Item = (u16, u32)> {
+        (self.group_indexes.iter()).filter_map(|(&log_group, &index)| {
+            Some((
+                log_group,
+                self.groups[usize::from(index)].window.get_capacity()?,
+            ))
+        })
     }
 
     /// Returns whether any group's replies are slow. A takeover then takes long and adds load.
@@ -376,9 +397,8 @@ impl Writer {
 
     /// Opens a call in the least loaded healthy group. `unix_ms` only orders call ids.
     pub fn open_call(&mut self, unix_ms: u64, now: Timestamp) -> Result<OpenedCall, OpenError> {
-        let log_group = self.choose_group(true, now)?;
+        let log_group = self.choose_group(now)?;
         let group_index = self.intern_group(log_group);
-        self.groups[usize::from(group_index)].record_open(now);
         // The uploader and the writer hold the agent's audio, so they must not fail together.
         let call_id = std::iter::repeat_with(|| CallId::new(unix_ms, log_group, self.rng.random()))
             .find(|&call_id| get_first_uploader(call_id) != self.zone)
@@ -506,6 +526,7 @@ impl Writer {
         };
         let group = &mut self.groups[usize::from(call.group_index)];
         group.call_count -= 1;
+        group.background_count -= usize::from(call.is_background);
         if let Some(mut tail) = call.tail
             && (tail.has_unannounced_commit() || tail.has_unsent_entries())
         {
@@ -554,13 +575,13 @@ impl Writer {
         Ok(tail)
     }
 
-    fn choose_group(&self, limits_growth: bool, now: Timestamp) -> Result<u16, OpenError> {
+    fn choose_group(&self, now: Timestamp) -> Result<u16, OpenError> {
         let mut error = OpenError::NoQuorum;
         let costs = self
             .group_indexes
             .iter()
             .filter_map(|(&log_group, &index)| {
-                let cost = self.groups[usize::from(index)].compute_open_cost(limits_growth, now);
+                let cost = self.groups[usize::from(index)].compute_open_cost(now);
                 if cost == Err(OpenError::DiskFull) {
                     error = OpenError::DiskFull;
                 }
@@ -604,6 +625,7 @@ impl Writer {
             adopted_frames: Bytes::new(),
             stall: Stall::default(),
             audio: CallAudio::default(),
+            is_background: false,
         })
     }
 

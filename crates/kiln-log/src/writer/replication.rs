@@ -157,10 +157,8 @@ impl Writer {
         reply: &AppendReply,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
-        let run_ends = self.groups[group_index].links[slot]
-            .as_mut()
-            .filter(|link| link.incarnation_digest == Some(reply.incarnation_digest))
-            .and_then(|link| link.complete_batch(reply, now))
+        let run_ends = self.groups[group_index]
+            .complete_batch(slot, reply, now)
             .ok_or(ProtocolError::OutOfOrder)?;
         let committed_batches = &self.groups[group_index].committed_batches;
         let batch_index = reply.sequence as usize % committed_batches.len();

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use kiln_protocol::frame::{CallerFrame, SentFrame, slice_sent_frames};
 use kiln_protocol::{CallId, Timestamp};
 
-use super::CallKey;
 use super::group::{BatchBuilder, Group};
+use super::{CallKey, Priority};
 use crate::incarnation::Origin;
 use crate::run::{Payload, Run, TermStart};
 use crate::{FRAME_SIZE, LogLength, REPLICA_COUNT};
@@ -46,8 +46,9 @@ pub(super) struct Tail {
     /// No deferred entry has been appended in this term.
     pub is_new: bool,
     pub is_closed: bool,
-    /// The call is in its group's `deferred_calls`.
+    /// The call is in its group's `deferred_calls` or `background_calls`.
     pub is_deferred: bool,
+    pub priority: Priority,
     pub sent_at: Timestamp,
 }
 
@@ -72,6 +73,7 @@ impl Tail {
             is_new: true,
             is_closed: false,
             is_deferred: false,
+            priority: Priority::default(),
             sent_at: Timestamp::ZERO,
         }
     }

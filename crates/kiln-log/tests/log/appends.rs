@@ -160,29 +160,3 @@ fn slow_group_refuses_calls_and_is_not_loaded_further() {
         .into_iter()
         .for_each(|owner| cluster.finish_call(owner));
 }
-
-#[test]
-fn group_near_saturation_admits_calls_only_at_their_replacement_rate() {
-    let mut cluster = Cluster::start(10);
-    let owners = [(); 54].map(|()| cluster.open_call(WRITERS[0]));
-    cluster.run_for(4000);
-    cluster.sync_probabilities = [0.0; 3];
-    let mut admitted_count = 0;
-    for round in 0..90 {
-        cluster.append_entry(owners[0], EntryKind::Record).unwrap();
-        cluster.run_for(44);
-        cluster
-            .disks
-            .iter()
-            .for_each(|disk| _ = disk.complete_write());
-        let writer = cluster.writers.get_mut(&WRITERS[0]).unwrap();
-        if round >= 20
-            && let Ok(call) = writer.open_call(0, cluster.now)
-        {
-            writer.release_call(call.handle);
-            admitted_count += 1;
-        }
-    }
-    assert!(!cluster.writers[&WRITERS[0]].is_slow(cluster.now));
-    assert_eq!(admitted_count, 4);
-}

@@ -29,6 +29,9 @@ pub(crate) struct Arguments {
     /// Add log hosts that join and leave, and so form and retire several log groups
     #[arg(long)]
     log_pool: bool,
+    /// Add shortages of capacity, in which the controllers shed calls
+    #[arg(long)]
+    shortages: bool,
     /// Start no further seed after a failure
     #[arg(long)]
     fail_fast: bool,
@@ -45,6 +48,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         stress_gateways,
         noisy_machines,
         log_pool,
+        shortages,
         fail_fast,
         trace,
     } = arguments;
@@ -65,6 +69,10 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         })
         .map(|scenario| match log_pool {
             true => scenario.add_log_pool(),
+            false => scenario,
+        })
+        .map(|scenario| match shortages {
+            true => scenario.add_shortages(),
             false => scenario,
         });
 
@@ -109,6 +117,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         (stress_gateways, " --stress-gateways"),
         (noisy_machines, " --noisy-machines"),
         (log_pool, " --log-pool"),
+        (shortages, " --shortages"),
     ];
     let flags: String = (flags
         .iter()

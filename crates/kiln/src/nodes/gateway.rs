@@ -5,14 +5,12 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use anyhow::{Context, Result, ensure};
 use kiln_cluster::{NodeKind, Port};
 use kiln_gateway::{APOLOGY_TEXT, Listeners, Settings};
-use kiln_models::script::{AgentWordFrame, ScriptEncoder, ScriptFrame, WordText};
+use kiln_models::script::encode_fixed_prompt;
 use kiln_protocol::Audio;
 use kiln_protocol::node::Stage;
 
 use super::NodeContext;
 
-/// About 170 words a minute.
-const APOLOGY_FRAMES_PER_WORD: u8 = 18;
 /// What a call holds, with room for an uneven spread of the calls.
 const HEAP_BYTES_PER_CALL: usize = 128 << 10;
 
@@ -127,27 +125,8 @@ fn load_settings(context: &NodeContext) -> Result<Settings> {
 
 fn load_apology(settings: &Settings) -> Result<Vec<Audio>> {
     let Some(path) = &settings.apology_file else {
-        return Ok(encode_scripted_prompt(APOLOGY_TEXT));
+        return Ok(encode_fixed_prompt(APOLOGY_TEXT, rand::random()));
     };
     let channels = kiln_audio::wav::read_wav(path).context("gateway.apology_file")?;
     Ok(channels[0].as_chunks().0.to_vec())
-}
-
-fn encode_scripted_prompt(text: &str) -> Vec<Audio> {
-    let mut encoder = ScriptEncoder::new(rand::random());
-    let mut frames = Vec::new();
-    for (word, word_index) in text.split_whitespace().zip(0..) {
-        for position in 0..APOLOGY_FRAMES_PER_WORD {
-            frames.push(encoder.encode_frame(&ScriptFrame::Agent(AgentWordFrame {
-                text: WordText::new(word),
-                word_index,
-                position,
-                frame_count: APOLOGY_FRAMES_PER_WORD,
-                frame_index: frames.len() as u32,
-                is_fixed_prompt: true,
-                ..Default::default()
-            })));
-        }
-    }
-    frames
 }

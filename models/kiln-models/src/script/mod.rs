@@ -4,12 +4,14 @@
 
 mod modulation;
 mod payload;
+mod prompt;
 mod stream;
 mod text;
 
 use kiln_audio::Frame;
 
 use self::modulation::NoiseSource;
+pub use self::prompt::encode_fixed_prompt;
 pub use self::stream::StreamDecoder;
 pub use self::text::{MAX_WORD_BYTES, WordText};
 

@@ -1,5 +1,6 @@
 //! Selects a fault's targets, applies it and reverts it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -8,12 +9,14 @@ use kiln_protocol::node::Role;
 use rustix::process::Signal;
 
 use super::cluster::{TestCluster, get_sync_delay_path};
-use super::disk::{copy_disk, disconnect_archive};
+use super::disk::{copy_disk, disconnect_archive, read_journal_bytes};
 use super::proxy::{CARRIER_NAME, Rule};
 use super::starvation::starve_nodes;
 use super::table::{Fault, FaultAction, FaultRole, FaultScope};
 
 const ROLLBACK_AGE: Duration = Duration::from_secs(10);
+/// A `capacity_share` is of the targets' use over this time before the fault.
+const USAGE_DURATION: Duration = Duration::from_secs(5);
 
 /// Applies the valid `fault` from `run_start + at_s` for `duration_s`, and returns when it is
 /// reverted. The callers apply a trunk's faults themselves.
@@ -30,7 +33,9 @@ pub(crate) fn run_fault(
     let end = run_start + offset + Duration::from_secs_f64(fault.duration_s);
     let wait_for_end = || sleep_until(end);
     let is_rollback = fault.action == FaultAction::RollbackDisk;
-    sleep_until(run_start + offset.saturating_sub(ROLLBACK_AGE * u32::from(is_rollback)));
+    let lead = ROLLBACK_AGE * u32::from(is_rollback)
+        + USAGE_DURATION * u32::from(fault.capacity_share.is_some());
+    sleep_until(run_start + offset.saturating_sub(lead));
 
     let targets = select_targets(cluster, fault)?;
     let list_names = |is_included: fn(Role) -> bool| -> Vec<String> {
@@ -45,6 +50,10 @@ pub(crate) fn run_fault(
         }
         sleep_until(run_start + offset);
     }
+    let capacities = match fault.capacity_share {
+        Some(share) => measure_capacities(cluster, fault, &names, share, run_start + offset)?,
+        None => BTreeMap::new(),
+    };
     on_start(&targets);
 
     let partition_from_peer = |peer: &str| {
@@ -122,10 +131,49 @@ pub(crate) fn run_fault(
             wait_for_end();
             disks.try_for_each(|disk| disk.restore_size())?;
         }
-        FaultAction::Starve => starve_nodes(cluster, fault, &names, end)?,
+        FaultAction::ThrottleDisk => {
+            for (name, bytes_per_s) in &capacities {
+                std::fs::write(
+                    get_sync_delay_path(config, name),
+                    format!("0 {bytes_per_s}"),
+                )?;
+            }
+            wait_for_end();
+            for name in capacities.keys() {
+                std::fs::write(get_sync_delay_path(config, name), "0")?;
+            }
+        }
+        FaultAction::Starve => {
+            let core_count = (!capacities.is_empty()).then(|| capacities.values().sum());
+            starve_nodes(cluster, fault, &names, core_count, end)?
+        }
         FaultAction::Disconnect => disconnect_archive(&cluster.local, wait_for_end)?,
     }
     Ok(())
+}
+
+/// Returns `share` of what each node in `names` uses until `end`: journal bytes a second, or cores.
+fn measure_capacities(
+    cluster: &TestCluster,
+    fault: &Fault,
+    names: &[String],
+    share: f64,
+    end: Instant,
+) -> Result<BTreeMap<String, f64>> {
+    let read_total = |pid| match fault.action {
+        FaultAction::ThrottleDisk => read_journal_bytes(pid),
+        _ => Ok(read_cpu_seconds(pid)),
+    };
+    let mut nodes = cluster.local.supervisor.list_running_nodes();
+    nodes.retain(|(node, _)| names.contains(&node.name));
+    let start = Instant::now();
+    let totals: Vec<f64> =
+        (nodes.iter().map(|(_, pid)| read_total(*pid))).collect::<Result<_>>()?;
+    sleep_until(end);
+    let scale = share / start.elapsed().as_secs_f64();
+    std::iter::zip(nodes, totals)
+        .map(|((node, pid), total)| Ok((node.name, scale * (read_total(pid)? - total))))
+        .collect()
 }
 
 fn select_targets(cluster: &TestCluster, fault: &Fault) -> Result<Vec<NodeSpec>> {

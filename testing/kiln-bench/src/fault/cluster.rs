@@ -72,7 +72,9 @@ impl TestCluster {
                     extra_arguments.push(format!("--set=claims.url=http://{address}"));
                 }
                 let is_replica = matches!(node.kind, NodeKind::Log { .. });
-                if is_replica && has_action(FaultAction::Slow) {
+                if is_replica
+                    && (has_action(FaultAction::Slow) || has_action(FaultAction::ThrottleDisk))
+                {
                     let path = get_sync_delay_path(config, name);
                     extra_arguments.push(format!(
                         "--set=log.store.sync_delay_file={}",

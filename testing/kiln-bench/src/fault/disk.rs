@@ -54,6 +54,18 @@ impl MemoryDisk {
     }
 }
 
+/// Returns the bytes that the replica `pid` has written to its busier journal, that of the entries.
+pub(super) fn read_journal_bytes(pid: u32) -> Result<f64> {
+    let threads = procfs::process::Process::new(pid as i32)?
+        .tasks()?
+        .flatten();
+    let byte_count = threads
+        .filter(|thread| thread.stat().is_ok_and(|stat| stat.comm == "journal-write"))
+        .filter_map(|thread| Some(thread.io().ok()?.wchar))
+        .max();
+    Ok(byte_count.context("`throttle_disk` needs the kernel's I/O accounting")? as f64)
+}
+
 /// Swaps the archive's directory with a plain file while `wait` runs, so that every request fails.
 pub(super) fn disconnect_archive(cluster: &LocalCluster, wait: impl FnOnce()) -> Result<()> {
     let settings = cluster.cluster.config.load_archive_settings()?;

@@ -15,11 +15,12 @@ use super::table::Fault;
 /// With `cpu_share`, the targets get their share of each period of this length.
 const DUTY_PERIOD: Duration = Duration::from_millis(5);
 
-/// Starves the nodes called `names` until `end`.
+/// Starves the nodes called `names` until `end`. They get `available_core_count` together, if it is set.
 pub(super) fn starve_nodes(
     cluster: &TestCluster,
     fault: &Fault,
     names: &[String],
+    available_core_count: Option<f64>,
     end: Instant,
 ) -> Result<()> {
     let mut targets = Vec::new();
@@ -36,16 +37,18 @@ pub(super) fn starve_nodes(
             .copied()
             .collect();
     }
+    let cpu_share = available_core_count.map(|count| (count / cores.len() as f64).min(1.0));
+    let cpu_share = cpu_share.or(fault.cpu_share);
     for &(pid, _) in &targets {
         if fault.core_count.is_some() {
             set_process_cores(pid, &build_core_set(&cores))?;
         }
-        if fault.cpu_share.is_some() {
+        if cpu_share.is_some() {
             // A waking thread of the default policy preempts these at once, however many they are.
             set_scheduling_policy(pid, "--idle")?;
         }
     }
-    let busy_time = DUTY_PERIOD.mul_f64(1.0 - fault.cpu_share.unwrap_or(0.0));
+    let busy_time = DUTY_PERIOD.mul_f64(1.0 - cpu_share.unwrap_or(0.0));
     std::thread::scope(|scope| {
         let threads: Vec<_> = (0..fault.busy_loops.unwrap_or(1))
             .flat_map(|_| &cores)
@@ -64,7 +67,7 @@ pub(super) fn starve_nodes(
     });
     for (pid, original_cores) in targets {
         set_process_cores(pid, &original_cores)?;
-        if fault.cpu_share.is_some() {
+        if cpu_share.is_some() {
             set_scheduling_policy(pid, "--other")
                 .context("ending `cpu_share` needs root or `ulimit -e 20`")?;
         }

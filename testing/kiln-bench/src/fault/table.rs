@@ -26,6 +26,7 @@ pub struct Fault {
     pub cpu_share: Option<f64>,
     pub core_count: Option<std::num::NonZeroU8>,
     pub free_mib: Option<u32>,
+    pub capacity_share: Option<f64>,
 }
 
 /// What happens to the target.
@@ -45,6 +46,7 @@ pub enum FaultAction {
     FillDisk,
     Slow,
     Starve,
+    ThrottleDisk,
     Disconnect,
 }
 
@@ -133,6 +135,7 @@ impl Fault {
             FaultRole::Trunk | FaultRole::Claims | FaultRole::Archive
         );
         let is_starvation = self.action == FaultAction::Starve;
+        let is_throttling = self.action == FaultAction::ThrottleDisk;
         let is_valid_time = |seconds: f64| (0.0..1e7).contains(&seconds);
         let changes_disk = matches!(
             self.action,
@@ -200,10 +203,28 @@ impl Fault {
                 "is required for the action `fill_disk` and allowed only for it",
             ),
             (
-                u8::from(self.busy_loops.is_some()) + u8::from(self.cpu_share.is_some())
+                u8::from(self.busy_loops.is_some())
+                    + u8::from(self.cpu_share.is_some())
+                    + u8::from(self.capacity_share.is_some() && is_starvation)
                     == u8::from(is_starvation),
                 "action",
-                "`starve` needs exactly one of `busy_loops` and `cpu_share`, which no other action takes",
+                "`starve` needs exactly one of `busy_loops`, `cpu_share` and `capacity_share`; no other action takes the first two",
+            ),
+            (
+                is_starvation || self.capacity_share.is_some() == is_throttling,
+                "capacity_share",
+                "is required for the action `throttle_disk`, and allowed only for it and `starve`",
+            ),
+            (
+                (self.capacity_share)
+                    .is_none_or(|share| (0.01..=100.0).contains(&share) && self.at_s > 0.0),
+                "capacity_share",
+                "must be from 0.01 to 100, and needs an `at_s` above 0 to measure the load",
+            ),
+            (
+                !is_throttling || self.role == FaultRole::Log,
+                "role",
+                "`throttle_disk` applies only to the role `log`",
             ),
             (
                 self.cpu_share
@@ -231,6 +252,11 @@ impl Fault {
             .into_iter()
             .find(|check| !check.0)
             .map_or(Ok(()), |(_, key, cause)| Err((key, cause)))
+    }
+
+    /// Returns whether the fault declares a capacity below the admitted load, so that calls may be shed.
+    pub(crate) fn is_shortage(&self) -> bool {
+        self.capacity_share.is_some_and(|share| share < 1.0)
     }
 
     /// Returns whether the traffic between nodes must pass through the proxy.

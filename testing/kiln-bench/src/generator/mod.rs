@@ -20,6 +20,7 @@ use crate::caller::Persona;
 use crate::metrics::{Metrics, TurnLabels};
 use crate::schedule::{Schedule, get_length, intersect};
 use crate::session::{FinishedCall, Session, SessionSettings};
+use crate::shedding;
 use crate::timeline::EndReason;
 use crate::transport::{CallKey, Transport, TransportEvent, TransportEventKind};
 use crate::workload::Workload;
@@ -440,7 +441,7 @@ impl Generator {
         else {
             return;
         };
-        session.end_call(time, reason, transport);
+        let reason = session.end_call(time, reason, transport);
         record_turns(
             &mut session,
             &identity,
@@ -456,6 +457,7 @@ impl Generator {
         counts.connected_s +=
             get_length(&intersect(&(session.get_answer_time()..time), &measured)).as_secs_f64();
         counts.dropped += u64::from(reason.is_platform_failure());
+        counts.shed += u64::from(reason == EndReason::Shed);
         counts.silence_timeouts += u64::from(reason == EndReason::SilenceTimeout);
         counts.trunk_failures += u64::from(reason == EndReason::TrunkFailure);
 
@@ -495,5 +497,13 @@ fn record_turns(
                 .map_or("", |(name, _)| name),
         };
         metrics.record_turn(&turn, &labels);
+        let is_shed =
+            turn.reply_delay.is_none() && shedding::is_shed(session.read_timeline(), schedule);
+        metrics.calls.shed_turns += u64::from(is_shed);
+        if shedding::is_shortage_settled(turn.end_time, schedule)
+            && shedding::find_notice_time(session.read_timeline()).is_none()
+        {
+            (metrics.shortage_turns).record_or_infinite(turn.get_voice_to_voice());
+        }
     }
 }

@@ -32,6 +32,7 @@ impl Report {
             "processes": self.description.processes,
             "cpu_cores": self.describe_cpu(),
             "peak_memory_mib": self.describe_memory(),
+            "voice_to_voice_shortage_ms": describe_latency(&callers.shortage_turns),
             "voice_to_voice_fault_ms": describe_latency(&callers.fault_turns.voice_to_voice),
             "voice_to_voice_free_speech_ms": describe_latency(&callers.free_speech_turns.voice_to_voice),
             "free_speech_turns": describe_turns(&callers.free_speech_turns),

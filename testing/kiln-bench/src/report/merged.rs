@@ -125,7 +125,10 @@ impl Report {
         let turns = callers.get_all_turns();
         // Each entry is a share, its highest allowed value and its meaning.
         let mut shares = vec![(
-            divide_counts(turns.unanswered, turns.count),
+            divide_counts(
+                turns.unanswered.saturating_sub(callers.calls.shed_turns),
+                turns.count,
+            ),
             0.001,
             "of turns were unanswered",
         )];

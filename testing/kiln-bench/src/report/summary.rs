@@ -8,10 +8,11 @@ use super::measurements::Verdict;
 use super::merged::Report;
 use super::tables::write_tables;
 
-const LATENCY_ROWS: [(&str, &str); 15] = [
+const LATENCY_ROWS: [(&str, &str); 16] = [
     ("Voice-to-voice", "voice_to_voice_ms"),
     ("  of free speech", "voice_to_voice_free_speech_ms"),
     ("  in fault windows", "voice_to_voice_fault_ms"),
+    ("  in a shortage", "voice_to_voice_shortage_ms"),
     ("Answer on tool turns", "answer_ms"),
     ("Barge-in to silence", "barge_in_silence_ms"),
     ("Stop to silence", "stop_to_silence_ms"),
@@ -120,6 +121,7 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
             "admitted",
             "refused",
             "dropped",
+            "shed",
             "resumes",
             "mean_concurrent",
         ],

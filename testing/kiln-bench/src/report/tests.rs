@@ -52,7 +52,10 @@ fn report_has_every_stable_field() {
     let json = build_report(|_| {}).to_json();
     let latency = "p50 p90 p99 count";
     for (object, fields) in [
-        ("calls", "offered admitted refused dropped mean_concurrent"),
+        (
+            "calls",
+            "offered admitted refused dropped shed mean_concurrent",
+        ),
         ("processes", "gateway controller log worker"),
         ("cpu_cores", "gateway controller log worker generator"),
         ("voice_to_voice_ms", "p50 p90 p99 count worst_window_p90"),

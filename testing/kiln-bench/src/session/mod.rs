@@ -385,19 +385,26 @@ impl<B: Behavior> Session<B> {
         caller.timeline.push((time, CallEvent::Resumed));
     }
 
-    /// Hangs up and finishes the open turns.
+    /// Hangs up and finishes the open turns. Returns `reason`, or that a dropped call counts as shed.
     pub fn end_call(
         &mut self,
         time: Duration,
-        reason: EndReason,
+        mut reason: EndReason,
         transport: &mut (impl Transport + ?Sized),
-    ) {
+    ) -> EndReason {
         self.catch_up();
         let run_end = self.uplink.schedule.get_end();
         if reason == EndReason::HungUp && !run_end.is_zero() && time >= run_end {
             self.conversation.observation.record_run_end();
         }
         self.conversation.end_call(time, reason);
+        let timeline = &mut self.conversation.caller.timeline;
+        if reason == EndReason::Dropped && crate::shedding::is_shed(timeline, &self.uplink.schedule)
+        {
+            reason = EndReason::Shed;
+            timeline.pop();
+            timeline.push((time, CallEvent::Ended(reason)));
+        }
         transport.disconnect(
             self.key,
             if reason == EndReason::TrunkFailure {
@@ -406,6 +413,7 @@ impl<B: Behavior> Session<B> {
                 Disconnection::HangUp
             },
         );
+        reason
     }
 
     /// Separates an ended call's caller, who may redial, from the wait for its release.

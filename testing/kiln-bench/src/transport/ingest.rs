@@ -187,11 +187,12 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
                 ),
                 ClientEvent::Resumed { call, .. } => (call, TransportEventKind::Resumed),
                 ClientEvent::EndRequested { call, reason } => {
+                    let cause = match self.host.get_client().is_shed(call) {
+                        true => crate::shedding::SHED_CAUSE.to_owned(),
+                        false => format!("{reason:?}"),
+                    };
                     self.host.get_client().close_call(time, call, reason);
-                    (
-                        call,
-                        TransportEventKind::AgentDisconnected(format!("{reason:?}")),
-                    )
+                    (call, TransportEventKind::AgentDisconnected(cause))
                 }
                 ClientEvent::Ended { call, outcome } => {
                     (call, TransportEventKind::Released(format!("{outcome:?}")))

@@ -45,9 +45,16 @@ pub(super) struct ClientProcess {
 impl ClientProcess {
     pub(super) fn new(context: &mut Context) -> Self {
         let scenario = context.environment.scenario;
+        let mut schedule = Schedule::new(&scenario.workload, scenario.call_count, 1.0);
+        for fault in
+            (scenario.faults.iter()).filter(|fault| fault.action == crate::Action::Shortage)
+        {
+            let start = fault.delay.saturating_sub(CALLER_START_TIME);
+            schedule.add_shortage(start..start + fault.duration);
+        }
         let generator = Generator::new(&GeneratorSettings {
             workload: scenario.workload.clone(),
-            schedule: Schedule::new(&scenario.workload, scenario.call_count, 1.0),
+            schedule,
             scores: scenario.profile.end_of_turn_score.clone(),
             start: context.now + CALLER_START_TIME,
             shard: Shard::ALL,

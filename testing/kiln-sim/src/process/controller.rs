@@ -2,7 +2,7 @@
 
 use kiln_agent::Dialogue;
 use kiln_claims::KinrossAgent;
-use kiln_controller::{Controller, Output, Settings};
+use kiln_controller::{Budget, Controller, Output, Resource, Settings};
 use kiln_log::Writer;
 use kiln_protocol::node::{Hello, Member, Service};
 use kiln_protocol::{PROTOCOL_VERSION, Timestamp};
@@ -10,7 +10,7 @@ use rand::Rng;
 
 use super::{Context, Process};
 use crate::network::{Input, Segment};
-use crate::{Coverage, NodeKind};
+use crate::{Action, Coverage, NodeKind};
 
 /// Holds the controller, and when it next hears of the pool's replicas.
 pub(super) struct ControllerProcess(Controller, Timestamp);
@@ -103,6 +103,18 @@ impl Process for ControllerProcess {
             )
         });
         controller.handle_timeout(now);
+        if (context.environment.faults).has_fault(context.node, Action::Shortage) {
+            let budget = Budget {
+                // A call that is shed for CPU may move instead.
+                resource: match context.environment.scenario.seed % 2 {
+                    0 => Resource::ControllerCpu,
+                    _ => Resource::Log,
+                },
+                limit: 1,
+                capacity: 1,
+            };
+            controller.shed_excess_calls(budget);
+        }
         while let Some(output) = controller.poll_output() {
             match output {
                 Output::Send {

@@ -4,3 +4,4 @@ mod gateway_faults;
 mod partial_faults;
 mod payout_crashes;
 mod seeds;
+mod shedding;

@@ -26,11 +26,17 @@ pub(super) struct GatewayProcess {
 impl GatewayProcess {
     pub(super) fn new(context: &mut Context, zone: u32) -> Self {
         context.environment.carrier_network.reset_gateway(zone);
+        // A shed call needs words. Otherwise a short prompt lets a failed call end within its fault period.
+        let mut faults = context.environment.scenario.faults.iter();
+        let apology = match faults.any(|fault| fault.action == crate::Action::Shortage) {
+            true => kiln_models::script::encode_fixed_prompt(kiln_gateway::APOLOGY_TEXT, 0),
+            false => vec![SILENCE; 50],
+        };
         Self {
             gateway: Gateway::new(
                 &Default::default(),
                 zone,
-                vec![SILENCE; 50],
+                apology,
                 context.environment.rng.random(),
             ),
             connections: IngestConnections::new(),
