@@ -283,7 +283,9 @@ impl Merger {
     /// Records whether more frames of `source` can arrive now. No source waits for one that cannot.
     pub fn set_delivering(&mut self, source: u32, is_delivering: bool) {
         if let Some(index) = self.find_input(source) {
-            self.inputs[index].is_delivering = is_delivering;
+            let input = &mut self.inputs[index];
+            input.is_delivering = is_delivering;
+            input.is_absent_copy |= input.is_redundant && !is_delivering;
         }
     }
 
@@ -427,6 +429,7 @@ impl Merger {
         if frames.is_empty() {
             return Ok(frames);
         }
+        input.is_absent_copy = false;
         if (self.feed, self.preferred, self.is_closed) == (source, source, false)
             && input.pending.is_empty()
             && input.skipped_audio.is_empty()
@@ -572,6 +575,17 @@ impl Merger {
             .max(self.waits_start_at.max(self.hold_ended_at));
         if is_continuous {
             return waiting_since + FEED_TIMEOUT;
+        }
+        // A backlog has no position until the copy that fed the log delivers the same frames.
+        let is_backlog = |last: &PendingFrame| input.has_backlog(last.arrived_at);
+        let is_copy_absent =
+            (self.find_input(self.feed)).is_some_and(|index| self.inputs[index].is_absent_copy);
+        if is_copy_absent
+            && !input.is_redundant
+            && self.is_overtaken_by_copy(input)
+            && input.pending.back().is_some_and(is_backlog)
+        {
+            return waiting_since + MATCH_TIMEOUT;
         }
         let stalled_at = waiting_since.max(self.get_progress_time(input)) + FEED_TIMEOUT;
         stalled_at.min(waiting_since + MATCH_TIMEOUT)

@@ -69,6 +69,8 @@ pub(super) struct Input {
     pub is_sequence_known: bool,
     /// Whether more frames can arrive now.
     pub is_delivering: bool,
+    /// This copy has been unreachable, and has delivered no frame since.
+    pub is_absent_copy: bool,
     pub alignment: Alignment,
     pub pending: VecDeque<PendingFrame>,
     checkpoints: SmallVec<[Checkpoint; 1]>,
@@ -119,6 +121,7 @@ impl Input {
             is_redundant,
             is_sequence_known: true,
             is_delivering: true,
+            is_absent_copy: false,
             alignment: Alignment::Unknown,
             pending: VecDeque::new(),
             checkpoints: SmallVec::new(),

@@ -1260,6 +1260,24 @@ fn copy_that_began_without_audio_keeps_its_backlog_of_a_gap() {
 }
 
 #[test]
+fn backlog_waits_for_the_absent_copy_that_fed_the_log() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.add_source(SECOND_COPY);
+    harness.deliver_in_real_time(SECOND_COPY, "bcdefghijklmnopqrs");
+    harness.merger.set_delivering(SECOND_COPY, false);
+    harness.deliver(SUCCESSOR, "uvwxyz");
+    harness.wait(500);
+    harness.merger.set_delivering(SECOND_COPY, true);
+    harness.wait(20);
+    harness.deliver(SECOND_COPY, "tuvwxy");
+    harness.wait(1000);
+    assert_eq!(harness.late, []);
+    assert_eq!(harness.log.replace('/', ""), "a|bcdefghijklmnopqrstuvwxyz");
+}
+
+#[test]
 fn late_audio_that_runs_into_a_match_directly_precedes_it() {
     for (text, expected_late) in [("...fgh", "fg"), ("...e_gh", "eg")] {
         let mut harness = Harness::new(true);
