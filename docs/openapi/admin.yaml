@@ -475,13 +475,14 @@ components:
               result: { type: [string, "null"] }
     ErasureReport:
       type: object
-      required: [erased_calls, live_calls, unresolved_calls, unavailable_log_groups, damaged_objects, similar_callers]
+      required: [erased_calls, is_callback_erased, live_calls, unresolved_calls, unavailable_log_groups, damaged_objects, similar_callers]
       properties:
         erased_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
         live_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
         unresolved_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
         unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
         damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
+        is_callback_erased: { type: boolean, description: The caller had a stored callback. It is kept while a call is live or unresolved }
         similar_callers: { type: array, items: { type: string }, description: Other formats of the number that still have calls }
     Overview:
       type: object

@@ -17,7 +17,7 @@ def build_sdp(direction: str, version: int = 1) -> str:
 
 
 def send_message(head: str, body: str) -> str:
-    content_type = "Content-Type: application/sdp\n" if body else ""
+    content_type = "Content-Type: application/sdp\n" if body.startswith("v=0") else ""
     contact = "Contact: <sip:sipp@[local_ip]:[local_port];transport=[transport]>\n"
     return (
         f"<send><![CDATA[\n{head}{contact}{content_type}Content-Length: [len]\n\n{body}]]></send>"
@@ -132,13 +132,16 @@ TIMER_SCENARIOS = {
 }
 
 
-def run_scenario(cluster: Cluster, name: str, steps: list[str], transport: str = "u1") -> None:
+def run_scenario(
+    cluster: Cluster, name: str, steps: list[str], transport: str = "u1", port: int | None = None
+) -> None:
     path = cluster.directory / f"{name}.xml"
     body = "\n".join([*steps, '<Reference variables="match"/>'])
     path.write_text(f'<?xml version="1.0" ?>\n<scenario name="{name}">\n{body}\n</scenario>\n')
     command = ["sipp", cluster.get_gateway_address(SIP_PORT_OFFSET), "-sf", str(path)]
     command += f"-t {transport} -m 1 -timeout 80 -timeout_error -nostdin".split()
-    for address_option, port_option in [("-i", "-p"), ("-mi", "-mp"), ("-ci", "-cp")]:
+    command += ["-i", "127.0.0.1", "-p", str(port or find_free_port())]
+    for address_option, port_option in [("-mi", "-mp"), ("-ci", "-cp")]:
         command += [address_option, "127.0.0.1", port_option, str(find_free_port())]
     with start_process(command, path.with_suffix(".log")) as process:
         assert process.wait(100) == 0, name

@@ -8,7 +8,7 @@ use kiln_protocol::CallId;
 use serde::{Deserialize, Serialize};
 
 use crate::detail::{ActionState, decode_records, list_actions};
-use crate::index::{CallerNumber, Term};
+use crate::index::{CallerNumber, NationalNumber, Term};
 use crate::search::{MAX_LIMIT, list_all_ids};
 use crate::tombstone::{keep_payment_records, redact_result};
 use crate::{AccessKind, Admin, CallQuery, Error};
@@ -28,6 +28,8 @@ pub enum ErasureTarget {
 pub struct ErasureReport {
     /// The calls that are now erased.
     pub erased_calls: Vec<CallId>,
+    /// The caller had asked to be called back, and that request is deleted.
+    pub is_callback_erased: bool,
     /// Calls that cannot be erased until they are archived.
     pub live_calls: Vec<CallId>,
     /// Calls that cannot be erased until a parked action is resolved: their own, or one that they forbid.
@@ -124,7 +126,30 @@ impl Admin {
         report.similar_callers = (remaining.calls.into_iter().map(|call| call.caller))
             .filter(|other| CallerNumber(other) != CallerNumber(caller))
             .collect();
+        self.erase_callback(caller, &mut report)?;
         Ok(report)
+    }
+
+    /// Deletes the callback of `caller`, unless it may be what stops a payout of a call that remains.
+    fn erase_callback(&self, caller: &str, report: &mut ErasureReport) -> Result<(), Error> {
+        let archive = self.reader.archive();
+        let may_erase = report.live_calls.is_empty()
+            && report.unresolved_calls.is_empty()
+            && report.unavailable_log_groups.is_empty();
+        let parse_national = |number| Some(NationalNumber::parse(number)?.value);
+        let (callbacks, errors) = archive.list_callbacks()?;
+        (report.damaged_objects).extend(errors.iter().map(ToString::to_string));
+        for number in callbacks.iter().map(|callback| &callback.caller_number[..]) {
+            if CallerNumber(number) == CallerNumber(caller) {
+                report.is_callback_erased |=
+                    may_erase && archive.cancel_callback(number, u64::MAX)?;
+            } else if parse_national(number).is_some()
+                && parse_national(number) == parse_national(caller)
+            {
+                report.similar_callers.insert(number.to_owned());
+            }
+        }
+        Ok(())
     }
 
     /// Erases one call, if it is archived. Its tombstone and payment record remain. A manifest that

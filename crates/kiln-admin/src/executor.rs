@@ -327,6 +327,10 @@ impl Executor {
             return Ok(Finding::Blocked(
                 "later calls may have been lost or erased".into(),
             ));
+        } else if admin.has_callback(action)? {
+            return Ok(Finding::Blocked(
+                "the caller has asked to be called back".into(),
+            ));
         }
         let related_ids = admin.find_related_calls(action, snapshot)?;
         // The caller may have used another telephone. Among many callers, one with another claim is someone else.

@@ -123,6 +123,8 @@ impl Admin {
         let groups = &snapshot.live.unavailable_groups;
         let cause = if let Some(log) = logs.iter().find(|log| !log.is_closed) {
             format!("call {} is in progress; repeat this after it", log.call_id)
+        } else if self.has_callback(action)? {
+            "the caller has asked to be called back; repeat this after that call, or phone the caller and run `kiln callbacks cancel`".to_owned()
         } else if !groups.is_empty() {
             format!("log groups {groups:?} have no reachable quorum or are not in the cluster file")
         } else if !damaged_objects.is_empty() {
@@ -133,6 +135,15 @@ impl Admin {
             return Ok((!call_ids.is_empty()).then_some(LaterFinding::NeedsReview(call_ids)));
         };
         Ok(Some(LaterFinding::Uncertain(cause)))
+    }
+
+    /// Returns whether the caller has called again and was not admitted, perhaps to object. An admission
+    /// deletes the callback, so any stored one follows the caller's last call.
+    pub(crate) fn has_callback(&self, action: &ActionDetail) -> Result<bool, Error> {
+        match self.reader.archive().read_callback(&action.caller) {
+            Err(error) if error.is_data_loss() => Ok(true),
+            result => Ok(result?.is_some()),
+        }
     }
 
     /// Describes each damaged object that may hide a call about `action`.

@@ -1,6 +1,7 @@
 //! Named documents. Version 0.1 stored JSON objects without an envelope, and those stay readable.
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 
 use crate::envelope::{build_corrupt_error, decode_envelope, encode_envelope, retry_corrupt};
@@ -49,6 +50,40 @@ impl Archive {
         Ok(self
             .list_names(&Path::from_iter([DOCUMENTS, collection]))?
             .collect())
+    }
+
+    /// Returns the first `max_count` names in `collection`, in order. It reads neither metadata nor further pages.
+    pub(crate) fn list_first_documents(
+        &self,
+        collection: &str,
+        max_count: usize,
+    ) -> Result<Vec<String>, Error> {
+        let prefix = Path::from_iter([DOCUMENTS, collection]);
+        let mut names = Vec::new();
+        if let Some(directory) = self.get_directory() {
+            match std::fs::read_dir(directory.join(prefix.as_ref())) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                entries => {
+                    for entry in entries? {
+                        names.extend(entry?.file_name().into_string());
+                    }
+                }
+            }
+            self.check_identity()?;
+            // `object_store` stages a write under the object's name, a `#` and a number.
+            names.retain(|name| !name.starts_with('.') && !name.contains('#'));
+        } else {
+            let objects = self.store().list(Some(&prefix)).take(max_count);
+            let objects: Vec<_> = self.run_operation(objects.try_collect())?;
+            names.extend(
+                objects
+                    .iter()
+                    .filter_map(|object| Some(object.location.filename()?.to_owned())),
+            );
+        }
+        names.sort_unstable();
+        names.truncate(max_count);
+        Ok(names)
     }
 
     /// Deletes a document if it exists.

@@ -10,11 +10,12 @@
 //! | `groups/…` | The versions of the [`GroupTable`] |
 //! | `sequences/…` | The requests, refusals, releases and results of each business key |
 //! | `copies/…` | A copy of each entry of `sequences/…` |
-//! | `documents/…` | Named documents, such as the audit records of resolved actions |
+//! | `documents/…` | Named documents, such as the audit records of resolved actions, and each [`Callback`] |
 //!
 //! [`Archive`] is blocking and can be shared by threads. An event loop uses [`ArchiveWorker`], and
 //! a simulation uses [`MemoryArchive`].
 
+mod callbacks;
 mod changes;
 mod directory_sync;
 mod documents;
@@ -42,6 +43,9 @@ mod uploader;
 mod verify;
 mod worker;
 
+pub use callbacks::{
+    AttemptId, AttemptState, Callback, CallbackCarrier, CallbackId, CallbackQueue,
+};
 pub use changes::{ChangeList, ERASURE_STREAM, RETENTION_STREAM};
 pub use erasure::DamagedPacks;
 pub use error::Error;

@@ -365,7 +365,7 @@ impl Archive {
     }
 
     /// Accepts a result, and above all an absence, only from the expected archive.
-    fn run_operation<T>(
+    pub(crate) fn run_operation<T>(
         &self,
         operation: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Error> {

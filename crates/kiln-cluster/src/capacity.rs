@@ -99,7 +99,9 @@ impl Capacity {
         }
         Self {
             active_calls: active_calls as u32,
-            waiting_calls: sum_gauge(status.members.values(), "calls_ringing") as u32,
+            waiting_calls: (sum_gauge(status.members.values(), "calls_ringing")
+                + sum_gauge(gateways.iter().copied(), "overflow_waiting_calls"))
+                as u32,
             short_without_zone: (resources.iter().filter(|room| room.is_short_without_zone()))
                 .map(|room| room.name.clone())
                 .collect(),

@@ -3,6 +3,7 @@
 mod apology;
 mod commands;
 mod failure;
+mod local;
 mod source;
 
 use std::time::Duration;
@@ -17,6 +18,7 @@ use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
 use tokio::sync::mpsc;
 
 use self::apology::Apology;
+use self::local::PromptPlayout;
 use self::source::{Ending, IDLE_TIMEOUT, Role};
 use crate::leg::{CallSource, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
@@ -101,6 +103,8 @@ enum Phase {
     Disconnected,
     /// The ingest client has ended the call, so `handle` may name another one. The apology remains.
     Released,
+    /// No controller knows the call, so `handle` names none.
+    Local,
     Finished,
 }
 
@@ -113,6 +117,7 @@ pub(crate) struct Call {
     phase: Phase,
     /// Present while no controller serves the call. Frames are still sent.
     apology: Option<Apology>,
+    prompt: Option<Box<PromptPlayout>>,
     /// Absent once the signalling task has been told of the end.
     events: Option<mpsc::Sender<LegEvent>>,
     role: Role,
@@ -152,15 +157,19 @@ impl Call {
             media: Media::None,
             timeline: Timeline::default(),
             credentials: match source {
-                CallSource::New { .. } => None,
+                CallSource::New { .. } | CallSource::Local => None,
                 CallSource::Invited(invitation) => Some(invitation.credentials.clone()),
                 CallSource::Adopted(credentials) | CallSource::Redundant(credentials) => {
                     Some(credentials.clone())
                 }
             },
             handle,
-            phase: Phase::Active,
+            phase: match source {
+                CallSource::Local => Phase::Local,
+                _ => Phase::Active,
+            },
             apology: None,
+            prompt: None,
             events: Some(events),
             role: Role::from_source(source),
             is_returning: false,
@@ -362,6 +371,9 @@ impl Call {
     }
 
     fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
+        if self.is_local() {
+            return self.finish(LegOutcome::Completed);
+        }
         if !self.is_open() {
             return;
         }
@@ -388,7 +400,7 @@ impl Call {
 
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
-        let is_connected = self.is_open() || self.phase == Phase::Released;
+        let is_connected = self.is_open() || matches!(self.phase, Phase::Released | Phase::Local);
         if let Media::Rtp(session, _) = &mut self.media {
             session.set_sending(is_connected && self.role.serves_caller());
             if now < context.sheds_output_until {
@@ -399,6 +411,7 @@ impl Call {
         if self.apology.is_some() {
             self.advance_apology(now, context);
         }
+        self.advance_prompt(now, context);
         self.handle_media_result(now, context, result);
         if let Some((ending, _)) = self.ending.take_if(|(_, due_at)| now >= *due_at) {
             self.complete_ending(now, context, ending);
@@ -409,6 +422,11 @@ impl Call {
     pub fn poll_timeout(&self) -> Timestamp {
         (self.media.poll_timeout())
             .min(self.timeline.poll_timeout())
+            .min(
+                self.prompt
+                    .as_ref()
+                    .map_or(Timestamp::MAX, |prompt| prompt.due_at),
+            )
             .min(self.ending.map_or(Timestamp::MAX, |(_, due_at)| due_at))
             .min(
                 self.apology
@@ -418,6 +436,9 @@ impl Call {
 
     #[inline]
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
+        if self.is_local() {
+            return self.report_keys();
+        }
         let is_open = self.is_open();
         // A frame is logged with the playout position, so it must not predate the last agent frame.
         let received_at = now.max(context.latest_time);
@@ -524,7 +545,7 @@ impl Call {
         }
     }
 
-    fn notify_leg(&self, event: LegEvent) {
+    pub fn notify_leg(&self, event: LegEvent) {
         // Probes repeat, so they must not fill the queue of a busy task.
         let reserved_count = match event {
             LegEvent::ProbeRequested => EVENT_QUEUE_LENGTH - 1,

@@ -202,7 +202,8 @@ impl Driver {
 
     fn update_refusal(&mut self, now: Timestamp) {
         (self.signalling.link).set_rtp_port_free(self.input.ports.has_free_port(now));
-        let previous_refusal = std::mem::replace(&mut self.refusal, self.gateway.find_refusal());
+        let previous_refusal =
+            std::mem::replace(&mut self.refusal, self.gateway.find_sip_refusal());
         let refused_callers = self.signalling.link.set_refusing(self.refusal.is_some());
         if let Some(outcome) = previous_refusal {
             for caller_number in refused_callers {
@@ -225,6 +226,7 @@ impl Driver {
             ("rtp_ring_packets", self.input.ring_packet_count),
         ];
         (status.counters).extend(counters.map(|(name, count)| (name.to_owned(), count)));
+        self.signalling.overflow.write_status(&mut status);
         self.node.publish_status(status);
         let needs_probe = self.gateway.needs_outage_probe();
         if self.outage_probe.poll_outage(&mut self.node, needs_probe) {

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kiln_client::{ClientDriver, ClientEvent, ClientSettings, Invitation};
+use kiln_client::{CallHandle, ClientDriver, ClientEvent, ClientSettings, Invitation};
 use kiln_liveness::{LinkState, LoopSample, MachineSample};
 use kiln_protocol::ingest::{GatewayReport, Open, SourceKind};
 use kiln_protocol::node::NodeStatus;
@@ -24,6 +25,7 @@ use crate::isolation::{Isolation, LACKS_CONTROLLER_GAUGE};
 use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome};
 use crate::media::{Media, MediaEnd, RtpPort, StreamSocket};
 use crate::outbox::RtpWrite;
+use crate::overflow::{OverflowPolicy, SharedCapacity};
 use crate::pauses::PauseMeter;
 use crate::rtp::{RtpParameters, RtpSession};
 use crate::twilio::TwilioStream;
@@ -33,6 +35,8 @@ use crate::waiting_moves::WaitingMoves;
 pub(crate) const PREFETCH_BATCH_SIZE: usize = 16;
 /// How long a stalled call's frames and close are retried, long after its caller has gone.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
+/// Calls that are not admitted may fill this share of the gateway's limit.
+const MAX_LOCAL_LOAD: f64 = 0.8;
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// At this time a draining gateway exits, and its remaining calls fail over as after a crash.
@@ -50,6 +54,8 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// signalling commands, calls [`Self::start_timers`] and [`Self::finish_iteration`], and sends the uplinks
 /// with the noted time. After each `start_` call it calls [`Self::poll_write`] until that returns `None`.
 pub struct Gateway {
+    pub(crate) capacity: Arc<SharedCapacity>,
+    pub(crate) overflow_policy: OverflowPolicy,
     zone: u32,
     context: Context,
     calls: Slab<Call>,
@@ -90,6 +96,8 @@ impl Gateway {
             ..Default::default()
         };
         Self {
+            capacity: Arc::default(),
+            overflow_policy: OverflowPolicy::Busy,
             zone,
             context: Context::new(
                 ClientDriver::with_seed(client_settings, rng.random()),
@@ -414,11 +422,29 @@ impl Gateway {
             > self.context.driver.client.get_max_gateway_load()
     }
 
+    /// Returns whether a caller who is not admitted may have a leg. The rest is for admitted and moving calls.
+    fn has_local_room(&self) -> bool {
+        let load = self.admission.compute_load(self.calls.len());
+        self.has_room() && load.compute_ratio() < MAX_LOCAL_LOAD
+    }
+
+    /// Returns how signalling refuses an INVITE by itself, unless the overflow policy answers it.
+    pub fn find_sip_refusal(&self) -> Option<LegOutcome> {
+        self.find_refusal()
+            .filter(|outcome| match (outcome, self.overflow_policy) {
+                (LegOutcome::GatewayFull, _) | (_, OverflowPolicy::Busy) => true,
+                (_, OverflowPolicy::Redirect) => false,
+                _ => !self.has_local_room(),
+            })
+    }
+
     /// Returns how a new call would be refused, the limit on their rate aside.
-    pub fn find_refusal(&self) -> Option<LegOutcome> {
+    fn find_refusal(&self) -> Option<LegOutcome> {
         let client = &self.context.driver.client;
         // If every live controller reports no room, asking one only adds delay.
-        if !client.has_capacity() && client.count_live_controllers() > 0 {
+        if client.count_free_slots() <= self.capacity.count_held_slots()
+            && client.count_live_controllers() > 0
+        {
             return Some(LegOutcome::Refused);
         }
         (!self.has_room() || self.is_busier_than_peers()).then_some(LegOutcome::GatewayFull)
@@ -438,6 +464,14 @@ impl Gateway {
                 Err(LegOutcome::GatewayFull)
             }
             CallSource::Invited(_) if self.invitations.is_starved() => Err(LegOutcome::GatewayFull),
+            CallSource::Local if !self.has_local_room() => Err(LegOutcome::GatewayFull),
+            CallSource::New {
+                caller_number,
+                has_waited,
+                ..
+            } if *has_waited || self.capacity.is_dropped_caller(now, caller_number) => {
+                self.has_room().then_some(()).ok_or(LegOutcome::GatewayFull)
+            }
             CallSource::New { caller_number, .. } => (self.find_refusal())
                 .or_else(|| {
                     (!self.admission.check_call_rate(now)).then_some(LegOutcome::GatewayFull)
@@ -470,9 +504,14 @@ impl Gateway {
                     caller_number: caller_number.clone(),
                     dialled_number: dialled_number.clone(),
                     playout_evidence: Some((*playout_evidence).into()),
+                    uses_reserve: self
+                        .capacity
+                        .is_dropped_caller(now, caller_number)
+                        .then_some(true),
                 };
                 client.send_open(now, open, self.zone)
             }
+            CallSource::Local => CallHandle::from_index(u32::MAX as usize),
             CallSource::Invited(invitation) => client.accept_invitation(now, invitation),
             CallSource::Adopted(credentials) => {
                 client.attach_source(now, credentials.clone(), SourceKind::Stream)
@@ -485,9 +524,12 @@ impl Gateway {
             .calls
             .insert(Call::new(leg_id, handle, &source, events));
         (self.deadlines).resize(self.deadlines.len().max(index + 1), Timestamp::MAX);
+        self.indexes_by_leg.insert(leg_id, index);
+        if self.calls[index].is_local() {
+            return self.calls[index].notify_leg(LegEvent::LocalStarted);
+        }
         (self.indexes_by_handle).resize(self.indexes_by_handle.len().max(handle.index() + 1), 0);
         self.indexes_by_handle[handle.index()] = index;
-        self.indexes_by_leg.insert(leg_id, index);
         if let CallSource::New {
             carrier_state: Some(state),
             ..
@@ -586,7 +628,14 @@ impl Gateway {
             is_slow: self.is_slow() || now < self.context.starved_until,
         };
         self.is_evacuating &= report.is_slow;
+        self.capacity.has_room.store(self.has_room(), Relaxed);
+        (self.capacity.has_local_room).store(self.has_local_room(), Relaxed);
         let client = &mut self.context.driver.client;
+        self.capacity
+            .free_count
+            .store(client.count_free_slots(), Relaxed);
+        self.capacity
+            .record_dropped_callers(now, client.drain_dropped_callers());
         client.set_gateway_report(report);
         self.waiting_moves.report_moves(now, client, |leg_id| {
             let call = &self.calls[*self.indexes_by_leg.get(&leg_id)?];

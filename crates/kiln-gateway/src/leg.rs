@@ -13,6 +13,7 @@ use kiln_protocol::{CallId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::overflow::SharedCapacity;
 use crate::request_pacer::RequestPacer;
 use crate::rtp::{ConfirmedSource, PORT_OBSERVATION_PERIOD, RtpParameters};
 use crate::sip::SessionState;
@@ -67,7 +68,11 @@ pub enum CallSource {
         dialled_number: Option<String>,
         playout_evidence: kiln_protocol::record::PlayoutEvidence,
         carrier_state: Option<Bytes>,
+        /// The caller's turn in the overflow queue has come.
+        has_waited: bool,
     },
+    /// A caller who is not admitted. No controller learns of the call. `LocalStarted` or `Ended` follows.
+    Local,
     /// The carrier has chosen this gateway for a call in progress. Its stream becomes the owner.
     Adopted(CallCredentials),
     /// A controller has chosen this gateway. Ask the carrier to move at `OwnershipChanged`.
@@ -99,6 +104,10 @@ pub enum Command {
     RecordProbe {
         is_answered: bool,
     },
+    /// Replaces the prompt of a local call. `PromptFinished` follows.
+    PlayPrompt(Arc<[kiln_protocol::Audio]>),
+    /// Sends no more audio, because another leg of this gateway serves the caller.
+    StopPlayout,
     /// A key from a SIP `INFO` request.
     PressKey(u8),
     /// The carrier is ringing the transfer target; the call is on hold until the outcome.
@@ -120,6 +129,10 @@ pub enum Command {
 )]
 pub enum LegEvent {
     Started(StartedCall),
+    LocalStarted,
+    PromptFinished,
+    /// In a local call.
+    KeyPressed(u8),
     /// Only the owner sends requests to the carrier. A new call is owner 0 without this event.
     OwnershipChanged(Option<Ownership>),
     /// For the owner: whether another gateway now has a redundant source.
@@ -179,6 +192,7 @@ pub enum LegOutcome {
 /// The signalling thread's access to the event loop.
 #[derive(Clone)]
 pub(crate) struct MediaLink {
+    pub capacity: Arc<SharedCapacity>,
     commands: mpsc::Sender<(LegId, Command)>,
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
@@ -188,14 +202,20 @@ pub(crate) struct MediaLink {
     /// `None` if new calls go to the event loop. Otherwise the numbers of the callers refused without it.
     refused_callers: Arc<parking_lot::Mutex<Option<Vec<String>>>>,
     is_cut_off: watch::Sender<bool>,
+    is_draining: watch::Sender<bool>,
     gateways: watch::Sender<Vec<Member>>,
 }
 
 impl MediaLink {
-    pub fn new(node: NodeHandle) -> (Self, mpsc::Receiver<(LegId, Command)>) {
+    pub fn new(
+        node: NodeHandle,
+        capacity: Arc<SharedCapacity>,
+    ) -> (Self, mpsc::Receiver<(LegId, Command)>) {
         let (commands, receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         (
             Self {
+                capacity,
+                is_draining: watch::Sender::new(false),
                 commands,
                 node,
                 next_leg_id: Arc::default(),
@@ -219,6 +239,12 @@ impl MediaLink {
         };
         leg.send_command(Command::Start(source, sender)).await;
         leg
+    }
+
+    /// Returns `None` if the gateway has no room for a caller who is not admitted.
+    pub async fn start_local_leg(&self) -> Option<Leg> {
+        let mut leg = self.start_leg(CallSource::Local).await;
+        matches!(leg.next_event().await, LegEvent::LocalStarted).then_some(leg)
     }
 
     async fn send_command(&self, leg_id: LegId, command: Command) {
@@ -271,7 +297,14 @@ impl MediaLink {
         self.is_draining() || *self.is_cut_off.borrow()
     }
 
+    pub async fn wait_until_draining(&self) {
+        _ = self.is_draining.subscribe().wait_for(|value| *value).await;
+    }
+
     pub fn set_cut_off(&self, is_cut_off: bool) {
+        if self.is_draining() {
+            (self.is_draining).send_if_modified(|value| !std::mem::replace(value, true));
+        }
         self.is_cut_off
             .send_if_modified(|value| std::mem::replace(value, is_cut_off) != is_cut_off);
     }
@@ -292,6 +325,12 @@ impl MediaLink {
         self.gateways.borrow().clone()
     }
 
+    pub fn list_live_gateways(&self) -> Vec<String> {
+        let gateways = self.gateways.borrow();
+        let live_gateways = gateways.iter().filter(|gateway| !gateway.is_down);
+        live_gateways.map(|gateway| gateway.name.clone()).collect()
+    }
+
     /// Returns the callers that [`Self::try_refuse_sip_call`] has refused since the last update.
     pub fn set_refusing(&self, is_refusing: bool) -> Vec<String> {
         std::mem::replace(
@@ -306,6 +345,11 @@ impl MediaLink {
         self.refused_callers
             .lock()
             .as_mut()
+            .filter(|_| {
+                !self
+                    .capacity
+                    .is_dropped_caller(kiln_net::read_clock(), &caller_number)
+            })
             .map(|callers| callers.push(caller_number))
             .is_some()
             || !self.has_rtp_port.load(Ordering::Relaxed)

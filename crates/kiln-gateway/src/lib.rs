@@ -19,6 +19,7 @@ mod listener;
 mod media;
 mod metrics;
 mod outbox;
+mod overflow;
 mod pacing;
 mod pauses;
 mod refusals;
@@ -35,6 +36,9 @@ mod waiting_moves;
 use kiln_net::Node;
 use kiln_protocol::Audio;
 
+pub use overflow::{
+    CallbackSettings, OverflowPolicy, OverflowSettings, OverflowSetup, Prompt, PromptSettings,
+};
 pub use settings::{Listeners, Settings, SipCredentials, SipSettings, TlsSettings, TwilioSettings};
 pub use twilio::signature::sign_request;
 
@@ -63,11 +67,15 @@ pub fn run(
     node: Node,
     listeners: Listeners,
     apology: Vec<Audio>,
+    overflow: OverflowSetup,
 ) -> anyhow::Result<()> {
     settings.validate(&listeners)?;
-    let (link, commands) = leg::MediaLink::new(node.handle());
+    (overflow.settings).validate(settings.twilio.account_sid.is_some())?;
+    let mut gateway = gateway::Gateway::new(&settings, node.member().zone, apology, rand::random());
+    gateway.overflow_policy = overflow.settings.policy;
+    let (link, commands) = leg::MediaLink::new(node.handle(), gateway.capacity.clone());
     link.set_members(node.members());
-    let signalling = signalling::Signalling::start(&settings, &listeners, node.member(), link)?;
-    let gateway = gateway::Gateway::new(&settings, node.member().zone, apology, rand::random());
+    let signalling =
+        signalling::Signalling::start(&settings, &listeners, node.member(), link, overflow)?;
     driver::Driver::new(&settings, &listeners, gateway, node, signalling, commands).run()
 }

@@ -7,6 +7,7 @@ mod failover;
 mod http;
 mod marks;
 mod message;
+mod overflow;
 pub(crate) mod protocol;
 mod receiver;
 pub(crate) mod signature;

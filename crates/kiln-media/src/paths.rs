@@ -269,6 +269,11 @@ impl MediaPaths {
             })
     }
 
+    /// Returns whether the line's close is known to be durable.
+    pub fn is_line_closed(&self) -> bool {
+        matches!(self.line, Line::Closed(_))
+    }
+
     /// Records that the call has logged the line's close, which is durable if `reason` is given.
     pub fn close_line(&mut self, durable_reason: Option<CloseReason>) {
         if !matches!(self.line, Line::Closed(_)) {

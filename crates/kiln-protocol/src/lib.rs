@@ -62,6 +62,11 @@ pub fn normalize_dialled_number(number: &str) -> String {
     number.replace(['+', ' ', '-', '.', '(', ')'], "")
 }
 
+/// Hashes a caller's number, so that nodes can recognize a redial without exchanging the number.
+pub fn hash_caller_number(number: &str) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(normalize_dialled_number(number).as_bytes()) as u32
+}
+
 /// Returns whether `name` consists of 1 to 64 letters, digits, `-` and `_`.
 pub fn is_valid_agent_name(name: &str) -> bool {
     (1..=64).contains(&name.len())

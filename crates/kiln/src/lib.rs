@@ -49,6 +49,8 @@ enum Command {
     Speech(commands::speech::Arguments),
     /// Search, show, export and erase calls
     Calls(commands::calls::Arguments),
+    /// List and cancel the callbacks that callers have asked for
+    Callbacks(commands::callbacks::Arguments),
     /// List and resolve parked actions
     Actions(commands::actions::Arguments),
     /// Manage the console's operators, and audit their access to calls
@@ -137,6 +139,7 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
         Command::Archive(arguments) => return commands::archive::run(arguments),
         Command::Operators(arguments) => return commands::operators::run(arguments),
         Command::Calls(arguments) => return commands::calls::run(arguments),
+        Command::Callbacks(arguments) => return commands::callbacks::run(arguments),
         Command::Actions(arguments) => return commands::actions::run(arguments),
         #[cfg(feature = "benchmark")]
         Command::Bench(arguments) => {

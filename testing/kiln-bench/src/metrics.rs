@@ -62,6 +62,8 @@ define_mergeable! {
     pub struct Metrics {
         /// Call counts over the whole run.
         pub calls: CallCounts,
+        /// Outcomes by person.
+        pub people: crate::overflow::PeopleMetrics,
         /// Turns that ended in warm-up.
         pub warm_up_turns: TurnMetrics,
         /// Turns that ended in a fault window.

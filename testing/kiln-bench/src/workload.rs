@@ -65,6 +65,9 @@ pub struct Workload {
     pub carrier_network: Option<CarrierNetwork>,
     /// The carrier's limit on the requests that move calls.
     pub carrier_limit: Option<CarrierLimit>,
+    /// The local cluster's overflow policy, and how callers respond to it.
+    #[serde(default)]
+    pub overflow: crate::overflow::OverflowTable,
     /// The nodes' clocks.
     pub clocks: Option<Clocks>,
 }
@@ -327,6 +330,7 @@ impl Workload {
         if let Some(network) = &self.carrier_network {
             network.validate().context("carrier_network")?;
         }
+        self.overflow.validate().context("overflow")?;
         if let Some(limit) = self.carrier_limit {
             let fraction = limit.request_fraction_per_s;
             check_range(
@@ -515,7 +519,7 @@ pub(crate) fn check_range(key: &str, value: f64, min: f64, max: f64) -> Result<(
     Ok(())
 }
 
-fn check_probability(key: &str, value: f64) -> Result<()> {
+pub(crate) fn check_probability(key: &str, value: f64) -> Result<()> {
     check_range(key, value, 0.0, 1.0)
 }
 

@@ -352,3 +352,40 @@ fn deferrable_action_is_left_to_an_operator_if_its_key_may_have_expired_or_the_t
         assert_eq!(count_listed_calls(&fixture), 0);
     }
 }
+
+#[test]
+fn stored_callback_stops_the_action_and_is_erased_only_without_one() {
+    for (is_own_number, expected_state) in
+        [(true, ActionState::Parked), (false, ActionState::Succeeded)]
+    {
+        let (fixture, admin) = create_admin(&[]);
+        let id = defer_action(&fixture, 1);
+        let own_number = read_action(&admin, &id).caller;
+        let number = if is_own_number {
+            &own_number
+        } else {
+            "+447700900999"
+        };
+        let callback = kiln_archive::Callback {
+            caller_number: number.to_owned(),
+            dialled_number: None,
+            carrier: kiln_archive::CallbackCarrier::Sip,
+            requested_unix_ms: 1,
+            renewed_unix_ms: 1,
+            is_abandoned: false,
+        };
+        fixture.archive.put_callback(callback).unwrap();
+        run_passes(&fixture, &Tools::new(Some(ToolStatus::Succeeded)));
+        assert_eq!(read_action(&admin, &id).state, expected_state);
+        let similar_callers = admin.erase_caller("07700 900999").unwrap().similar_callers;
+        assert_eq!(similar_callers.contains(number), !is_own_number);
+        assert_eq!(
+            admin.erase_caller(number).unwrap().is_callback_erased,
+            !is_own_number
+        );
+        assert_eq!(
+            fixture.archive.read_callback(number).unwrap().is_some(),
+            is_own_number
+        );
+    }
+}

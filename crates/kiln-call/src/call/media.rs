@@ -33,6 +33,11 @@ impl Call {
         }
     }
 
+    /// Returns the number that the call came from.
+    pub fn get_caller_number(&self) -> &str {
+        &self.history.caller_number
+    }
+
     /// Keeps the call open, because its move waits for the carrier.
     pub fn record_waiting_move(&mut self, now: Timestamp) {
         self.move_reported_at = now;

@@ -96,6 +96,9 @@ impl<Id: Copy + Eq> Client<Id> {
             }));
         }
         (self.connections[connection_index].withdrawn_moves).extend(&downlink.withdrawn_moves);
+        if self.gateway_report.is_some() {
+            (self.connections[connection_index].dropped_callers).extend(&downlink.dropped_callers);
+        }
         Ok(())
     }
 

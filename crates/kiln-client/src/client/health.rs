@@ -64,6 +64,22 @@ impl<Id: Copy + Eq> Client<Id> {
             .any(|connection| !connection.is_draining && connection.free_call_count > 0)
     }
 
+    /// Returns how many new calls the live controllers have room for.
+    pub fn count_free_slots(&self) -> u32 {
+        (self
+            .iter_live_connections()
+            .filter(|connection| !connection.is_draining))
+        .fold(0, |sum, connection| {
+            connection.free_call_count.saturating_add(sum)
+        })
+    }
+
+    /// Returns the `Downlink::dropped_callers` that have arrived since the last call.
+    pub fn drain_dropped_callers(&mut self) -> impl Iterator<Item = u32> {
+        (self.connections.iter_mut())
+            .flat_map(|(_, connection)| connection.dropped_callers.drain(..))
+    }
+
     /// Counts a call that the user refused because [`Self::has_capacity`] was false.
     pub fn record_refusal(&mut self, caller_number: &str) {
         let live_connections = self

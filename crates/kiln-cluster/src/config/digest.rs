@@ -92,7 +92,10 @@ impl ClusterConfig {
     /// Hashes the settings and files that a node of `kind` reads only when it starts.
     pub(crate) fn compute_startup_digest(&self, kind: NodeKind) -> Result<String> {
         let mut table = self.build_table()?;
-        table.retain(|key, _| is_read_at_startup(kind, key));
+        let stores_callbacks =
+            kind == NodeKind::Gateway && self.settings.overflow.contains_key("callback");
+        table
+            .retain(|key, _| is_read_at_startup(kind, key) || stores_callbacks && key == "archive");
         let mut hasher = self.hash_settings(&table);
         if is_read_at_startup(kind, "claims") {
             hasher.update(&self.settings.get_claims_concurrency_limit().to_le_bytes());
@@ -192,7 +195,7 @@ fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
         // The supervisor restarts it at every reload.
         _ if kind == Console => false,
         "calls" | "host" | "pool" | "discovery" | "console" => false,
-        "gateway" => kind == Gateway,
+        "gateway" | "overflow" => kind == Gateway,
         "agent" => matches!(
             kind,
             Controller

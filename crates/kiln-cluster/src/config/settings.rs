@@ -24,6 +24,8 @@ pub struct SharedSettings {
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub gateway: Table,
     #[serde(skip_serializing_if = "Table::is_empty")]
+    pub overflow: Table,
+    #[serde(skip_serializing_if = "Table::is_empty")]
     pub controller: Table,
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub log: Table,

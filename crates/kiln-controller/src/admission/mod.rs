@@ -6,6 +6,7 @@
 mod agent_pools;
 mod pools;
 mod reservations;
+mod reserve;
 #[cfg(test)]
 mod tests;
 
@@ -337,7 +338,8 @@ impl Admission {
             (self.token_count + self.answer_rate * elapsed.as_secs_f64()).min(token_limit);
         let result = if now - self.ringing_calls.front()?.arrived_at >= RING_TIMEOUT {
             Err(self.count_free_slots().err().unwrap_or(Refusal::Rate))
-        } else if self.token_count >= 1.0 && self.reservations.count < self.quota.0 {
+        } else if self.token_count >= 1.0 && self.reservations.count < self.compute_ringing_quota()
+        {
             self.token_count -= 1.0;
             Ok(())
         } else {

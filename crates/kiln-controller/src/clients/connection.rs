@@ -51,6 +51,7 @@ pub(crate) struct ClientConnection {
     adoptions: Vec<Adopt>,
     unanswered_calls: Vec<Adopt>,
     pub withdrawn_moves: Vec<kiln_protocol::CallId>,
+    pub dropped_callers: Vec<u32>,
     acks: BytesMut,
     frames: BytesMut,
     flushed_at: Timestamp,
@@ -83,6 +84,7 @@ impl ClientConnection {
             adoptions: Vec::new(),
             unanswered_calls: Vec::new(),
             withdrawn_moves: Vec::new(),
+            dropped_callers: Vec::new(),
             acks: BytesMut::new(),
             frames: BytesMut::new(),
             flushed_at: Timestamp::ZERO,
@@ -213,6 +215,7 @@ impl ClientConnection {
             adoptions: std::mem::take(&mut self.adoptions),
             unanswered_calls: std::mem::take(&mut self.unanswered_calls),
             withdrawn_moves: std::mem::take(&mut self.withdrawn_moves),
+            dropped_callers: std::mem::take(&mut self.dropped_callers),
             ..status.clone()
         };
         outputs.push_message(self.connection, &downlink);

@@ -45,6 +45,7 @@ impl Controller {
 
     /// Records a durable close, before the call's stream is released.
     pub(super) fn record_hang_up(&mut self, index: usize, reason: CloseReason) {
+        self.announce_dropped_caller(index, reason);
         let hosted = &mut self.calls[index];
         if needs_hang_up(hosted, reason) {
             self.pending_hang_ups.push(PendingHangUp {
@@ -62,6 +63,27 @@ impl Controller {
                 },
             });
             hosted.carrier_state = None;
+        }
+    }
+
+    /// Lets the redial of a caller whom Kiln has failed use the reserve, at any gateway.
+    fn announce_dropped_caller(&mut self, index: usize, reason: CloseReason) {
+        let hosted = &mut self.calls[index];
+        if matches!(reason, CloseReason::Lost | CloseReason::PlatformFailure)
+            && hosted.frame_count > 0
+            && !hosted.paths.is_line_closed()
+            && let Some(call) = &hosted.call
+            // A withheld number is that of many callers.
+            && call.get_caller_number().contains(|digit| matches!(digit, '1'..='9'))
+        {
+            let hash = kiln_protocol::hash_caller_number(call.get_caller_number());
+            for (_, client) in self
+                .clients
+                .iter_mut()
+                .filter(|(_, client)| client.gateway_name.is_some())
+            {
+                client.dropped_callers.push(hash);
+            }
         }
     }
 

@@ -26,7 +26,9 @@ impl Controller {
 
     pub(super) fn handle_open(&mut self, route: Route, open: Open) {
         let now = self.context.now;
-        if let Err(refusal) = self.count_free_slots(now) {
+        if let Err(refusal) = self.count_free_slots(now)
+            && !(open.uses_reserve() && self.admission.has_reserve(refusal))
+        {
             return self.refuse_open(route, refusal);
         }
         let Some(agent) = self
@@ -35,7 +37,7 @@ impl Controller {
         else {
             return self.refuse_open(route, Refusal::NotReady);
         };
-        self.admission.ringing_calls.push_back(RingingCall {
+        self.admission.push_ringing_call(RingingCall {
             agent,
             route,
             open,

@@ -64,3 +64,45 @@ fn full_controller_accepts_takeovers() {
     }
     cluster.wait_until(|cluster| cluster.clients[clients[0]].free_call_count == 5);
 }
+
+#[test]
+fn dropped_caller_is_announced_to_gateways_and_may_use_a_small_reserve() {
+    let mut cluster = Cluster::start(10);
+    let client = cluster.connect_client(0, Role::Client);
+    let gateway = cluster.connect_named_client(0, Role::Gateway, "gateway");
+    (0..11).for_each(|stream| drop(cluster.open_call(client, stream)));
+    let mut is_admitted = |stream, uses_reserve| {
+        let open = Open {
+            caller_number: "+15550123".to_owned(),
+            uses_reserve: Some(uses_reserve),
+            ..Default::default()
+        };
+        matches!(
+            cluster.run_request(client, stream, Request::Open(open)),
+            Response::Opened(_)
+        )
+    };
+    assert_eq!(
+        [
+            is_admitted(20, false),
+            is_admitted(21, true),
+            is_admitted(22, true)
+        ],
+        [false, true, false]
+    );
+
+    cluster.send_frames(client, [(21, 0, 0)]);
+    // Only a paused client retains its downlinks.
+    cluster.clients[gateway].is_paused = true;
+    let close = Close {
+        frame_count: 1,
+        reason: kiln_protocol::record::CloseReason::PlatformFailure.into(),
+        ..Default::default()
+    };
+    cluster.run_request(client, 21, Request::Close(close));
+    cluster.run_request(client, 0, Request::Close(Close::default()));
+    cluster.advance_time(300);
+    let downlinks = cluster.clients[gateway].downlinks.iter();
+    let hashes = Vec::from_iter(downlinks.flat_map(|downlink| downlink.dropped_callers.clone()));
+    assert_eq!(hashes, [kiln_protocol::hash_caller_number("+15550123")]);
+}

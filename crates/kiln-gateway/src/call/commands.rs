@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use kiln_protocol::Timestamp;
 
-use super::{Call, Context, Phase};
-use crate::leg::Command;
+use super::{Call, Context, Phase, Role};
+use crate::leg::{Command, LegOutcome};
 use crate::media::Media;
 
 impl Call {
@@ -23,6 +23,11 @@ impl Call {
                 matches!(&self.media, Media::Rtp(session, _) if session.last_received_at >= time),
             ),
             Command::CheckOwnership(reply) => _ = reply.send(self.check_ownership(now, context)),
+            Command::PlayPrompt(audio) if self.is_local() => self.start_prompt(now, audio),
+            Command::StopPlayout => self.role = Role::Standby,
+            Command::Cancel | Command::EndSource if self.is_local() => {
+                self.finish(LegOutcome::Completed)
+            }
             Command::StartTransfer => self.start_transfer(now, context),
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),

@@ -27,7 +27,7 @@ const OUTAGE_STREAM_TIMEOUT: Duration = Duration::from_secs(12);
 impl Call {
     /// Lets the caller of a stalled call go. The call stays until its frames are logged.
     pub fn check_stall(&mut self, now: Timestamp, context: &mut Context) {
-        if self.phase == Phase::Released {
+        if matches!(self.phase, Phase::Released | Phase::Local) {
             return;
         }
         let client = &context.driver.client;
@@ -57,7 +57,7 @@ impl Call {
                     _ => LegOutcome::Completed,
                 })
             }
-            Phase::Disconnected | Phase::Released | Phase::Finished => {}
+            Phase::Disconnected | Phase::Released | Phase::Local | Phase::Finished => {}
         }
     }
 

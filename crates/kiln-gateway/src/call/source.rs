@@ -33,7 +33,7 @@ pub(super) enum Role {
 impl Role {
     pub fn from_source(source: &CallSource) -> Self {
         match source {
-            CallSource::New { .. } => Self::Owner(0),
+            CallSource::New { .. } | CallSource::Local => Self::Owner(0),
             CallSource::Adopted(_) => Self::NewStream,
             CallSource::Invited(_) => Self::Standby,
             CallSource::Redundant(_) => Self::Redundant,
@@ -66,8 +66,8 @@ impl Call {
 
     /// Returns whether this source is the owner, or `None` if it may have been replaced unannounced.
     pub(super) fn check_ownership(&self, now: Timestamp, context: &Context) -> Option<bool> {
-        if !self.role.serves_caller() {
-            return Some(false);
+        if !self.role.serves_caller() || self.is_local() {
+            return Some(self.is_local());
         }
         let client = &context.driver.client;
         let was_unreachable = (context.last_cut_off_at.max(context.last_outage_at))

@@ -3,43 +3,56 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use rsipstack::dialog::authenticate::{Credential, handle_client_authenticate};
 use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Header, Headers, Method, Request, Response, SipMessage, StatusCodeKind};
 use rsipstack::transaction::Transaction;
 use rsipstack::transport::SipConnection;
+use tokio::time::Instant;
 
 use super::build_header;
 use super::transport::{Protocol, SipTransport};
+
+/// A CANCEL is repeated at this interval until its INVITE has a final response.
+const CANCEL_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The carrier has rejected a retransmitted REFER, perhaps because it had accepted the first.
 #[derive(Debug, thiserror::Error)]
 #[error("the response was lost with its connection")]
 pub(super) struct UnknownOutcome;
 
-/// Returns the final response to `request`. After a challenge, the request is repeated once with
-/// `credential` and the next CSeq, which the dialog must leave unused. A provisional response calls `report_progress`.
+#[derive(Clone, Copy)]
+pub(super) struct RequestOptions<'a> {
+    /// After a challenge, the request is repeated once with this and the next CSeq, which the dialog must leave unused.
+    pub credential: Option<&'a Credential>,
+    /// When to cancel an INVITE that is still ringing.
+    pub cancel_at: Option<Instant>,
+    /// Is called at each provisional response.
+    pub report_progress: &'a (dyn Fn() + Sync),
+}
+
+/// Returns the final response to `request`.
 pub(super) async fn exchange_request(
     transport: &Arc<SipTransport>,
     request: Request,
     protocol: Protocol,
     connection: Option<SipConnection>,
-    credential: Option<&Credential>,
-    report_progress: &(impl Fn() + Sync),
+    options: RequestOptions<'_>,
 ) -> anyhow::Result<Response> {
     let sequence = request.cseq_header()?.seq()?;
     let mut transaction = transport
         .send_request(request, protocol, connection)
         .await?;
-    let mut response = receive_final_response(transport, &mut transaction, report_progress).await?;
-    if let Some(credential) = credential.filter(|_| is_challenge(&response)) {
+    let mut response = receive_final_response(transport, &mut transaction, options).await?;
+    if let Some(credential) = options.credential.filter(|_| is_challenge(&response)) {
         select_auth_quality(&mut response);
         rename_algorithm(&mut response.headers, "=SHA-256", "=SHA256");
         transaction =
             handle_client_authenticate(sequence + 1, &transaction, response, credential).await?;
         rename_algorithm(&mut transaction.original.headers, "=SHA256", "=SHA-256");
         transaction.send().await?;
-        response = receive_final_response(transport, &mut transaction, report_progress).await?;
+        response = receive_final_response(transport, &mut transaction, options).await?;
     }
     if is_challenge(&response) {
         tracing::warn!(
@@ -56,13 +69,23 @@ pub(super) async fn exchange_request(
 async fn receive_final_response(
     transport: &Arc<SipTransport>,
     transaction: &mut Transaction,
-    report_progress: &(impl Fn() + Sync),
+    mut options: RequestOptions<'_>,
 ) -> anyhow::Result<Response> {
     let mut is_retransmitted = false;
-    while let Some(message) = transport
-        .receive_response(transaction, &mut is_retransmitted)
-        .await
-    {
+    loop {
+        // A CANCEL may only follow a provisional response (RFC 3261, section 9.1).
+        let cancel_at = options
+            .cancel_at
+            .filter(|_| transaction.last_response.is_some());
+        let message = tokio::select! {
+            message = transport.receive_response(transaction, &mut is_retransmitted) => message,
+            () = wait_until(cancel_at) => {
+                options.cancel_at = cancel_at.map(|time| time + CANCEL_INTERVAL);
+                transaction.send_cancel(build_cancel(&transaction.original)?).await?;
+                continue;
+            }
+        };
+        let message = message.context("the transaction ended without a response")?;
         if let SipMessage::Response(response) = message
             && response.status_code.kind() != StatusCodeKind::Provisional
         {
@@ -75,9 +98,32 @@ async fn receive_final_response(
             );
             return Ok(response);
         }
-        report_progress();
+        (options.report_progress)();
     }
-    anyhow::bail!("the transaction ended without a response")
+}
+
+fn build_cancel(invite: &Request) -> anyhow::Result<Request> {
+    let mut cancel = invite.clone();
+    (cancel.method, cancel.body) = (Method::Cancel, Vec::new());
+    let copied_names = ["Via", "From", "To", "Call-ID", "Route", "Max-Forwards"];
+    (cancel.headers).retain(|header| {
+        copied_names
+            .iter()
+            .any(|name| name.eq_ignore_ascii_case(header.name()))
+    });
+    let sequence = invite.cseq_header()?.seq()?;
+    (cancel.headers).extend(vec![
+        build_header("CSeq", format!("{sequence} CANCEL")),
+        build_header("Content-Length", 0),
+    ]);
+    Ok(cancel)
+}
+
+pub(super) async fn wait_until(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) => tokio::time::sleep_until(deadline).await,
+        None => std::future::pending().await,
+    }
 }
 
 /// Returns how long to wait before a request is repeated, if its rejection has `Retry-After`. The jitter

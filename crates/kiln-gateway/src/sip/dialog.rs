@@ -1,7 +1,7 @@
-//! A dialog that the carrier started (RFC 3261, section 12).
+//! A dialog with the carrier (RFC 3261, section 12).
 
 use rsipstack::sip::prelude::*;
-use rsipstack::sip::{Header, Method, Request, Version};
+use rsipstack::sip::{Header, Method, Request, Response, Version};
 use rsipstack::transaction::random_text;
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,47 @@ impl Dialog {
             local_sequence: 0,
             invite_sequence: None,
         })
+    }
+
+    /// Starts the dialog of a call from `caller_id` to `number`, at the URI `trunk`. [`Self::confirm`] follows.
+    pub fn start(trunk: &str, number: &str, caller_id: &str, local_ip: std::net::IpAddr) -> Self {
+        let (scheme, address) = trunk.split_once(':').unwrap_or_default();
+        let host = address.split(';').next().unwrap_or_default();
+        let local_host = rsipstack::sip::HostWithPort::from(local_ip);
+        let local_tag = random_text(TAG_LENGTH);
+        Self {
+            local_party: format!("<{scheme}:{caller_id}@{local_host}>;tag={local_tag}"),
+            key: (random_text(2 * TAG_LENGTH), local_tag, String::new()),
+            remote_party: format!("<{scheme}:{number}@{host}>"),
+            remote_target: format!("{scheme}:{number}@{address}"),
+            route_set: Vec::new(),
+            is_route_translated: false,
+            remote_sequence: 0,
+            local_sequence: 0,
+            invite_sequence: None,
+        }
+    }
+
+    /// Applies the 2xx to our first INVITE. Returns `None` if it lacks a header that a dialog needs.
+    pub fn confirm(&mut self, response: &Response) -> Option<()> {
+        self.key.2 = response.to_header().ok()?.tag().ok()??.to_string();
+        self.remote_party = response.header_value("To")?;
+        self.remote_target = extract_uri(response, "Contact")?;
+        for header in response.record_route_headers() {
+            let routes = header
+                .value()
+                .split('<')
+                .filter_map(|route| route.split_once('>'));
+            self.route_set
+                .extend(routes.map(|(uri, _)| format!("<{uri}>")));
+        }
+        self.route_set.reverse();
+        Some(())
+    }
+
+    /// Returns the number of the owner whose range the last CSeq is in.
+    pub fn get_owner_number(&self) -> u16 {
+        (self.local_sequence / SEQUENCES_PER_OWNER) as u16
     }
 
     /// Gives each owner its own range of CSeq numbers. The carrier then rejects requests from a

@@ -20,6 +20,7 @@ use super::session::{self, Input, SessionState};
 use super::transport::SipTransport;
 use super::{ALLOWED_METHODS, SUPPORTED_EXTENSIONS, build_header};
 use crate::leg::MediaLink;
+use crate::overflow::Overflow;
 use crate::request_pacer::RequestPacer;
 use crate::{Listeners, Settings, SipSettings};
 
@@ -33,6 +34,7 @@ pub(crate) struct SipServer {
     pub(super) settings: Arc<SipSettings>,
     pub(super) credential: Option<Credential>,
     pub(super) pacer: RequestPacer,
+    pub(super) overflow: Arc<Overflow>,
     dialogs: Mutex<HashMap<DialogKey, mpsc::Sender<Input>>>,
     invites: Mutex<HashSet<InviteKey>>,
     started_at: Instant,
@@ -64,6 +66,15 @@ pub(super) struct DialogQueue {
     key: DialogKey,
 }
 
+impl DialogQueue {
+    /// Follows a dialog of ours, whose key has gained the remote tag.
+    pub fn set_key(&mut self, key: &DialogKey) {
+        let mut dialogs = self.server.lock_dialogs();
+        dialogs.remove(&std::mem::replace(&mut self.key, key.clone()));
+        dialogs.insert(key.clone(), self.sender.clone());
+    }
+}
+
 impl Drop for DialogQueue {
     fn drop(&mut self) {
         self.server.lock_dialogs().remove(&self.key);
@@ -76,6 +87,7 @@ impl SipServer {
         listeners: &Listeners,
         settings: &Settings,
         link: MediaLink,
+        overflow: Arc<Overflow>,
     ) -> anyhow::Result<Arc<Self>> {
         let (max_connections, settings) =
             (settings.max_connections, Arc::new(settings.sip.clone()));
@@ -91,6 +103,7 @@ impl SipServer {
                 .await?;
         let server = Arc::new(Self {
             transport,
+            overflow,
             pacer: link.create_pacer(),
             link,
             settings,

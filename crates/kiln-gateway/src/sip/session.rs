@@ -3,6 +3,8 @@
 mod adoption;
 mod answer;
 mod invite;
+mod outbound;
+mod overflow;
 mod pending_move;
 mod probe;
 #[cfg(test)]
@@ -21,11 +23,13 @@ use tokio::time::{Instant, sleep_until};
 
 pub(super) use self::adoption::adopt_call;
 pub(super) use self::answer::answer_call;
-use self::pending_move::PendingMove;
+use self::pending_move::{MoveEvent, PendingMove};
 use self::probe::ProbeSupport;
 use self::transfer::Transfer;
 use super::build_header;
-use super::client::{UnknownOutcome, exchange_request, read_retry_delay};
+use super::client::{
+    RequestOptions, UnknownOutcome, exchange_request, read_retry_delay, wait_until,
+};
 use super::dialog::{Dialog, read_sequence};
 use super::key_queue::KeyQueue;
 use super::limits::PendingInvite;
@@ -34,6 +38,7 @@ use super::server::{DialogQueue, SipServer, send_capabilities, send_reply};
 use super::session_timer::SessionTimer;
 use super::transport::Protocol;
 use crate::leg::{Command, Leg, LegEvent, LegOutcome};
+use crate::overflow::Caller;
 use crate::rtp::{ConfirmedSource, UNORDERED_KEY};
 
 /// How long RTP is still accepted after a BYE, which may have overtaken it.
@@ -65,6 +70,40 @@ pub(crate) struct SessionState {
     confirmed_source: Option<ConfirmedSource>,
     #[serde(default)]
     probe_support: ProbeSupport,
+    /// For the overflow policy. Absent in the state of an earlier release.
+    caller: Option<Caller>,
+    /// The owners that the dialog had in earlier calls, whose CSeq ranges are used.
+    #[serde(default)]
+    owner_offset: u16,
+}
+
+impl SessionState {
+    fn new(dialog: Dialog, negotiation: Negotiation, protocol: Protocol) -> Self {
+        Self {
+            dialog,
+            negotiation,
+            protocol,
+            timer: None,
+            has_pending_refer: false,
+            is_source_continuous: false,
+            sends_all_silence: false,
+            confirmed_source: None,
+            probe_support: ProbeSupport::default(),
+            caller: None,
+            owner_offset: 0,
+        }
+    }
+}
+
+enum Wakeup {
+    Input(Input),
+    Leg(LegEvent),
+    Move(MoveEvent),
+    KeysDue,
+    ReinviteDue,
+    TransferExpired,
+    ReferDue,
+    SessionExpired,
 }
 
 pub(super) enum Input {
@@ -87,7 +126,8 @@ struct Session {
     server: Arc<SipServer>,
     queue: DialogQueue,
     leg: Leg,
-    call_id: CallId,
+    /// `None` while the leg is local.
+    call_id: Option<CallId>,
     state: SessionState,
     keys: KeyQueue,
     /// The TCP or TLS connection of the carrier's last request.
@@ -158,7 +198,7 @@ impl Session {
         server: Arc<SipServer>,
         queue: DialogQueue,
         leg: Leg,
-        call_id: CallId,
+        call_id: Option<CallId>,
         state: SessionState,
     ) -> Self {
         Self {
@@ -190,21 +230,45 @@ impl Session {
 
     async fn run(mut self) {
         while self.phase != Phase::Ended {
-            tokio::select! {
-                Some(input) = self.queue.receiver.recv() => self.handle_input(input).await,
-                event = self.leg.next_event(), if self.phase.has_leg() => self.handle_leg_event(event).await,
-                () = wait_until(self.keys.deadline) => {
-                    let keys = self.keys.handle_timeout();
-                    self.press_keys(keys).await;
+            match self.wait_for_wakeup().await {
+                Wakeup::Leg(LegEvent::Ended(LegOutcome::Failed)) if self.role != Role::Copy => {
+                    Box::pin(self.serve_dropped_caller()).await
                 }
-                event = PendingMove::wait_for_event(&mut self.pending_move) => self.handle_move_event(event).await,
-                () = wait_until(self.reinvite_at) => self.send_reinvite().await,
-                () = wait_until(self.phase.get_transfer().map(|transfer| transfer.expires_at)) => self.finish_transfer(false).await,
-                () = wait_until(self.phase.get_transfer().and_then(|transfer| transfer.retry_at)) => self.repeat_refer(),
-                () = wait_until(self.expires_at) => {
-                    (self.expires_at, self.pending_move) = (None, None);
-                    self.close_call(CloseReason::Lost).await;
-                }
+                wakeup => self.handle_wakeup(wakeup).await,
+            }
+        }
+    }
+
+    /// Dropping the future loses nothing.
+    async fn wait_for_wakeup(&mut self) -> Wakeup {
+        let transfer = self.phase.get_transfer();
+        tokio::select! {
+            Some(input) = self.queue.receiver.recv() => Wakeup::Input(input),
+            event = self.leg.next_event(), if self.phase.has_leg() => Wakeup::Leg(event),
+            event = PendingMove::wait_for_event(&mut self.pending_move) => Wakeup::Move(event),
+            () = wait_until(self.keys.deadline) => Wakeup::KeysDue,
+            () = wait_until(self.reinvite_at) => Wakeup::ReinviteDue,
+            () = wait_until(transfer.map(|transfer| transfer.expires_at)) => Wakeup::TransferExpired,
+            () = wait_until(transfer.and_then(|transfer| transfer.retry_at)) => Wakeup::ReferDue,
+            () = wait_until(self.expires_at) => Wakeup::SessionExpired,
+        }
+    }
+
+    async fn handle_wakeup(&mut self, wakeup: Wakeup) {
+        match wakeup {
+            Wakeup::Input(input) => self.handle_input(input).await,
+            Wakeup::Leg(event) => self.handle_leg_event(event).await,
+            Wakeup::Move(event) => self.handle_move_event(event).await,
+            Wakeup::KeysDue => {
+                let keys = self.keys.handle_timeout();
+                self.press_keys(keys).await;
+            }
+            Wakeup::ReinviteDue => self.send_reinvite().await,
+            Wakeup::TransferExpired => self.finish_transfer(false).await,
+            Wakeup::ReferDue => self.repeat_refer(),
+            Wakeup::SessionExpired => {
+                (self.expires_at, self.pending_move) = (None, None);
+                self.close_call(CloseReason::Lost).await;
             }
         }
     }
@@ -306,7 +370,6 @@ impl Session {
         match event {
             LegEvent::TransferRequested(reason) => self.start_transfer(reason).await,
             LegEvent::Ended(_) if self.role == Role::Copy => self.send_bye(false),
-            LegEvent::Ended(LegOutcome::Failed) => self.rescue_call(),
             LegEvent::Ended(LegOutcome::Moved) => {
                 self.server.record_moved_dialog(&self.state.dialog.key);
                 self.phase = Phase::Ended;
@@ -326,7 +389,12 @@ impl Session {
                 self.save_state().await;
             }
             LegEvent::ProbeRequested => self.send_probe(),
-            LegEvent::Started(_) | LegEvent::CopyChanged(_) | LegEvent::StateSaved => {}
+            LegEvent::Started(_)
+            | LegEvent::LocalStarted
+            | LegEvent::PromptFinished
+            | LegEvent::KeyPressed(_)
+            | LegEvent::CopyChanged(_)
+            | LegEvent::StateSaved => {}
         }
     }
 
@@ -385,14 +453,17 @@ impl Session {
                 }
             };
             let response = loop {
-                let (transport, credential) = (&server.transport, server.credential.as_ref());
+                let options = RequestOptions {
+                    credential: server.credential.as_ref(),
+                    cancel_at: None,
+                    report_progress: &report_progress,
+                };
                 let response = exchange_request(
-                    transport,
+                    &server.transport,
                     request,
                     protocol,
                     connection.clone(),
-                    credential,
-                    &report_progress,
+                    options,
                 )
                 .await;
                 let retry_at = (response.as_ref().ok().and_then(read_retry_delay))
@@ -428,11 +499,4 @@ fn build_failure_reason() -> Header {
 
 fn is_success(response: &Response) -> bool {
     response.status_code.kind() == StatusCodeKind::Successful
-}
-
-async fn wait_until(deadline: Option<Instant>) {
-    match deadline {
-        Some(deadline) => sleep_until(deadline).await,
-        None => std::future::pending().await,
-    }
 }

@@ -66,6 +66,18 @@ impl Protocol {
         }
     }
 
+    /// Returns the protocol that a SIP URI asks for.
+    pub fn from_uri(uri: &str) -> Self {
+        let uri = uri.to_ascii_lowercase();
+        if uri.starts_with("sips:") || uri.contains(";transport=tls") {
+            Self::Tls
+        } else if uri.contains(";transport=tcp") {
+            Self::Tcp
+        } else {
+            Self::Udp
+        }
+    }
+
     fn to_transport(self) -> Transport {
         match self {
             Self::Udp => Transport::Udp,

@@ -25,7 +25,7 @@ struct Throttled {
     retry_delay: Duration,
 }
 
-/// A change to a call.
+/// A new call, or a change to one.
 pub(super) struct ApiRequest {
     url: String,
     form: Vec<(String, String)>,
@@ -94,6 +94,14 @@ impl TwilioApi {
             ]);
         }
         self.build_request(call_sid, "/Streams.json", form)
+    }
+
+    /// Builds the request that places a call.
+    pub fn build_new_call<const N: usize>(&self, fields: [(&str, String); N]) -> ApiRequest {
+        ApiRequest {
+            url: format!("{}.json", self.calls_url),
+            form: fields.map(|(name, value)| (name.to_owned(), value)).into(),
+        }
     }
 
     fn build_request(

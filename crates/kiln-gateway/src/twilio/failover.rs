@@ -1,9 +1,9 @@
 //! What Twilio does not do by itself: leaving a frozen gateway, and sending a copy to a second one.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use kiln_client::{CallCredentials, Invitation};
 use kiln_protocol::CallId;
 use kiln_protocol::ingest::MoveCause;
@@ -15,23 +15,28 @@ use tokio::time::{sleep, timeout};
 
 use super::api::TwilioApi;
 use super::call_sids::CallSids;
+use super::overflow::{Step, build_rescue};
 use super::twiml;
-use super::urls::UrlSettings;
+use super::urls::{PublicUrls, UrlSettings};
 use crate::TwilioSettings;
 use crate::leg::{CallSource, CarrierState, MediaLink};
+use crate::overflow::{CallbackSettings, OutboundCall, Overflow, RING_TIMEOUT, parse_phone_number};
 use crate::request_pacer::Priority;
 
 /// The time that Twilio gets to start a stream, before it is asked again.
 const STREAM_START_TIME: Duration = Duration::from_secs(2);
 /// How long the request that ends an abandoned call may wait.
 const END_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same for a callback, whose claim must not expire while it rings.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A copy that is only changing its controller is back within this time.
 const COPY_RESUME_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Failover {
     api: Option<TwilioApi>,
-    transfer_to: Option<String>,
+    pub(super) transfer_to: Option<String>,
+    pub(super) overflow: Arc<Overflow>,
     uses_copies: bool,
     urls: UrlSettings,
     link: MediaLink,
@@ -46,10 +51,12 @@ impl Failover {
         urls: UrlSettings,
         member: &Member,
         link: MediaLink,
+        overflow: Arc<Overflow>,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             api: TwilioApi::new(settings, link.create_pacer())?,
             transfer_to: settings.transfer_to.clone(),
+            overflow,
             uses_copies: settings.redundant_stream,
             urls,
             link,
@@ -122,13 +129,55 @@ impl Failover {
         call_sid: &str,
         call_id: CallId,
     ) -> anyhow::Result<()> {
-        let document = twiml::build_apology(self.transfer_to.as_deref(), call_id);
+        let document = self.build_apology(&self.urls.build_absolute_urls(), call_id);
         let request = api.build_redirect(call_sid, document)?;
         let cancellation = sleep(END_TIMEOUT);
         (api.send_request(&request, Priority::Background, cancellation)
             .await?)
             .map_or(Ok(()), |()| {
                 bail!("Twilio's API throttled the hang-up for {END_TIMEOUT:?}")
+            })
+    }
+
+    /// Returns the TwiML for a call that Kiln gives up: the apology, then the overflow policy or the transfer.
+    pub(super) fn build_apology(&self, urls: &PublicUrls, call_id: CallId) -> String {
+        let transfer = (self.transfer_to.as_ref())
+            .map(|number| twiml::build_final_dial(number, Some(call_id)));
+        twiml::build_apology(
+            &build_rescue(&self.overflow, urls)
+                .or(transfer)
+                .unwrap_or_default(),
+        )
+    }
+
+    /// Asks Twilio to dial a callback. Its webhooks, at any gateway, continue it and report its outcome.
+    pub async fn place_callback(
+        &self,
+        settings: &CallbackSettings,
+        call: &OutboundCall,
+    ) -> anyhow::Result<()> {
+        let api = self
+            .api
+            .as_ref()
+            .context("gateway.twilio.account_sid is not set")?;
+        let urls = self.urls.build_absolute_urls();
+        let request = api.build_new_call([
+            ("To", call.destination.clone()),
+            (
+                "From",
+                parse_phone_number(&settings.caller_id).unwrap_or_default(),
+            ),
+            ("Url", Step::Greet(call.attempt).build_url(&urls)),
+            (
+                "StatusCallback",
+                Step::Report(call.attempt).build_url(&urls),
+            ),
+            ("Timeout", RING_TIMEOUT.as_secs().to_string()),
+        ]);
+        (api.send_request(&request, Priority::Background, sleep(DIAL_TIMEOUT))
+            .await?)
+            .map_or(Ok(()), |()| {
+                bail!("Twilio's API throttled the call for {DIAL_TIMEOUT:?}")
             })
     }
 

@@ -23,6 +23,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use tungstenite::handshake::server::create_response_with_body;
 
+use super::overflow::Step;
 use super::signature::verify_signature;
 use super::socket::Socket;
 use super::urls::UrlSettings;
@@ -30,6 +31,7 @@ use super::webhook::{Form, Webhooks};
 use super::{Failover, TwilioStream, twiml};
 use crate::leg::MediaLink;
 use crate::listener::{Activity, start_tcp_listener};
+use crate::overflow::Overflow;
 use crate::refusals::RefusalLog;
 use crate::signalling::HANDSHAKE_TIMEOUT;
 use crate::{Settings, tls};
@@ -55,16 +57,19 @@ pub(crate) fn start_server(
     settings: &Settings,
     member: &Member,
     link: MediaLink,
+    overflow: Arc<Overflow>,
 ) -> anyhow::Result<Arc<Failover>> {
     let (max_connections, settings) = (settings.max_connections, &settings.twilio);
     let urls = UrlSettings::new(settings, member, address);
-    let failover = Arc::new(Failover::new(settings, urls.clone(), member, link.clone())?);
+    let failover = Arc::new(Failover::new(
+        settings,
+        urls.clone(),
+        member,
+        link.clone(),
+        overflow,
+    )?);
     let server = Arc::new(Server {
-        webhooks: Arc::new(Webhooks::new(
-            link.clone(),
-            failover.clone(),
-            settings.transfer_to.clone(),
-        )),
+        webhooks: Arc::new(Webhooks::new(link.clone(), failover.clone())),
         link,
         auth_tokens: super::AuthTokens::load(settings)?,
         urls,
@@ -168,6 +173,14 @@ impl Server {
         let webhooks = self.webhooks.clone();
         let segments: Vec<_> = self.urls.strip_prefix(head.uri.path()).split('/').collect();
         let call_sid = form.get_call_sid();
+        if let ["", "twilio", "overflow", step @ ..] = &segments[..] {
+            let step = Step::parse(step).ok_or(StatusCode::NOT_FOUND)?;
+            if self.link.masks_tokens() {
+                urls.token_key = call_sid;
+            }
+            return (webhooks.continue_overflow(step, &form, &urls).await)
+                .map(build_twiml_response);
+        }
         let (reconnection, is_masked) = match segments[..] {
             ["", "twilio", "voice"] => (None, false),
             ["", "twilio", name, call_id, token] => {
@@ -192,7 +205,7 @@ impl Server {
                         && attempt.is_immediate()
                         && !form.has_call_ended() =>
                 {
-                    Ok(twiml::build_wait(&urls, &credentials, attempt, None))
+                    Ok(twiml::build_wait(&urls, &credentials, attempt, ""))
                 }
                 None => webhooks.answer_call(&form, &urls).await,
                 Some((attempt, credentials)) => Ok(webhooks
@@ -208,16 +221,12 @@ impl Server {
                 let (attempt, credentials) = (reconnection.as_ref())
                     .filter(|_| !form.has_dial_succeeded())
                     .ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-                let transfer_to = self.webhooks.transfer_to.as_deref();
-                twiml::build_wait(&urls, credentials, *attempt, transfer_to)
+                let apology = self.webhooks.failover.build_apology(&urls, credentials.call_id);
+                twiml::build_wait(&urls, credentials, *attempt, &apology)
             }
             document = answer => document?,
         };
-        let mut response = Response::new(document);
-        response
-            .headers_mut()
-            .insert(CONTENT_TYPE, HeaderValue::from_static("text/xml"));
-        Ok(response)
+        Ok(build_twiml_response(document))
     }
 
     fn upgrade_connection(
@@ -294,6 +303,12 @@ async fn take_socket(upgrade: OnUpgrade) -> anyhow::Result<Socket> {
             Socket::new(stream.into_std()?, Some(session))
         }
     })
+}
+
+fn build_twiml_response(document: String) -> Response<String> {
+    let mut response = Response::new(document);
+    (response.headers_mut()).insert(CONTENT_TYPE, HeaderValue::from_static("text/xml"));
+    response
 }
 
 fn build_status_response(status: StatusCode) -> Response<String> {

@@ -127,12 +127,12 @@ pub(super) fn build_retry(
     credentials: &CallCredentials,
     attempt: Attempt,
     wait_duration: Duration,
-    transfer_to: Option<&str>,
+    apology: &str,
 ) -> String {
     let wait_count = (attempt.wait_count.max(IMMEDIATE_WAIT_COUNT))
         .saturating_add(wait_duration.as_secs() as u32);
     if wait_count >= MAX_WAIT_COUNT {
-        return build_apology(transfer_to, credentials.call_id);
+        return apology.to_owned();
     }
     format!(
         "<Response><Redirect>{}</Redirect></Response>",
@@ -146,25 +146,26 @@ pub(super) fn build_wait(
     urls: &PublicUrls,
     credentials: &CallCredentials,
     attempt: Attempt,
-    transfer_to: Option<&str>,
+    apology: &str,
 ) -> String {
     let pause = match attempt.wait_count {
         ..IMMEDIATE_WAIT_COUNT => "",
         IMMEDIATE_WAIT_COUNT..MAX_WAIT_COUNT => PAUSE,
-        _ => return build_apology(transfer_to, credentials.call_id),
+        _ => return apology.to_owned(),
     };
     let name = attempt.build_next_name(attempt.wait_count + 1);
     let action = build_action(urls, &name, credentials);
     format!("<Response>{pause}<Redirect>{action}</Redirect></Response>")
 }
 
-/// Says the apology, then dials `number` or hangs up. Nothing leads back to the agent.
-pub(super) fn build_apology(number: Option<&str>, call_id: CallId) -> String {
-    let dial = number.map(|number| format!("<Dial>{}</Dial>", build_dial_noun(number, call_id)));
-    format!(
-        "<Response><Say>{APOLOGY_TEXT}</Say>{}<Hangup/></Response>",
-        dial.unwrap_or_default()
-    )
+/// Says the apology, runs `rescue_verbs` and hangs up. Nothing leads back to the same call.
+pub(super) fn build_apology(rescue_verbs: &str) -> String {
+    format!("<Response><Say>{APOLOGY_TEXT}</Say>{rescue_verbs}<Hangup/></Response>")
+}
+
+/// Builds the verb that dials `number` without reporting the outcome.
+pub(super) fn build_final_dial(number: &str, call_id: Option<CallId>) -> String {
+    format!("<Dial>{}</Dial>", build_dial_noun(number, call_id))
 }
 
 /// Dials `number`, and reports the outcome to a path that names the call's record.
@@ -173,18 +174,19 @@ pub(super) fn build_dial(urls: &PublicUrls, number: &str, credentials: &CallCred
         r#"<Response><Dial timeout="{}" action="{}">{}</Dial></Response>"#,
         DIAL_TIMEOUT.as_secs(),
         build_action(urls, DIAL_ACTION, credentials),
-        build_dial_noun(number, credentials.call_id)
+        build_dial_noun(number, Some(credentials.call_id))
     )
 }
 
-fn build_dial_noun(number: &str, call_id: CallId) -> String {
-    if !number.starts_with("sip:") {
+fn build_dial_noun(number: &str, call_id: Option<CallId>) -> String {
+    if !number.starts_with("sip") {
         return format!("<Number>{}</Number>", escape_xml(number));
     }
     let separator = if number.contains('?') { '&' } else { '?' };
+    let header = call_id.map(|call_id| format!("{separator}X-Kiln-Call-Id={call_id}"));
     format!(
         "<Sip>{}</Sip>",
-        escape_xml(&format!("{number}{separator}X-Kiln-Call-Id={call_id}"))
+        escape_xml(&(number.to_owned() + &header.unwrap_or_default()))
     )
 }
 
@@ -234,7 +236,7 @@ pub(super) fn parse_credentials(call_id: &str, token: &str) -> Option<CallCreden
     })
 }
 
-fn escape_xml(text: &str) -> String {
+pub(super) fn escape_xml(text: &str) -> String {
     text.replace('&', "&amp;")
         .replace('<', "&lt;")
         .replace('>', "&gt;")

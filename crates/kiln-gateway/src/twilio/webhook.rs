@@ -7,16 +7,18 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use hyper::StatusCode;
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::record::{CloseReason, PlayoutEvidence};
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::call_sids::Registration;
 use super::message::Start;
+use super::overflow::build_refusal;
 use super::urls::PublicUrls;
 use super::{Failover, TwilioStream, is_sid, twiml};
 use crate::leg::{CallSource, CarrierState, Command, Leg, LegEvent, LegOutcome, MediaLink};
+use crate::overflow::Caller;
 use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
 
 /// The time from a webhook's response to its stream's `start`.
@@ -33,10 +35,19 @@ const DIAL_MARGIN: Duration = Duration::from_secs(25);
 pub(super) struct Form(pub Vec<(String, String)>);
 
 impl Form {
-    fn get_field(&self, name: &str) -> Option<&str> {
+    pub fn get_field(&self, name: &str) -> Option<&str> {
         self.0
             .iter()
             .find_map(|(key, value)| (key == name).then_some(value.as_str()))
+    }
+
+    /// Returns the numbers of the call. In a callback, the caller is the party that was dialled.
+    pub fn parse_caller(&self) -> Option<Caller> {
+        let [from, to] = ["From", "To"].map(|name| self.get_field(name));
+        match self.get_field("Direction") {
+            Some("outbound-api") => parse_caller(to, from),
+            _ => parse_caller(from, to),
+        }
     }
 
     /// Returns `CallSid`, or an empty string if it is missing or malformed.
@@ -78,33 +89,52 @@ struct PendingCall {
 
 pub(super) struct Webhooks {
     link: MediaLink,
-    failover: Arc<Failover>,
-    pub transfer_to: Option<String>,
+    pub failover: Arc<Failover>,
     pending_calls: Mutex<FxHashMap<CallId, PendingCall>>,
 }
 
 impl Webhooks {
-    pub fn new(link: MediaLink, failover: Arc<Failover>, transfer_to: Option<String>) -> Self {
+    pub fn new(link: MediaLink, failover: Arc<Failover>) -> Self {
         Self {
             link,
             failover,
-            transfer_to,
             pending_calls: Mutex::default(),
         }
     }
 
-    /// Opens a call and returns the TwiML. A 503 makes the load balancer try another gateway.
+    /// Opens a call or applies the overflow policy, and returns the TwiML. A 503 makes the load balancer
+    /// try another gateway.
     pub async fn answer_call(
         self: Arc<Self>,
         form: &Form,
         urls: &PublicUrls,
     ) -> Result<String, StatusCode> {
+        let caller = form.parse_caller().ok_or(StatusCode::BAD_REQUEST)?;
+        match self.clone().open_call(&caller, form, urls, false).await {
+            Ok(document) => Ok(document),
+            Err(LegOutcome::GatewayFull) => Err(StatusCode::SERVICE_UNAVAILABLE),
+            Err(_) => Ok(build_refusal(
+                &self.failover.overflow,
+                &caller,
+                kiln_net::read_unix_ms(),
+                urls,
+            )),
+        }
+    }
+
+    /// Returns the TwiML that connects an admitted call.
+    pub async fn open_call(
+        self: Arc<Self>,
+        caller: &Caller,
+        form: &Form,
+        urls: &PublicUrls,
+        has_waited: bool,
+    ) -> Result<String, LegOutcome> {
         let call_sid = form.get_call_sid();
         let state = CarrierState::TwilioStream {
             call_sid: call_sid.clone(),
         };
-        let source = build_new_source(form.get_field("From"), form.get_field("To"), Some(&state))
-            .ok_or(StatusCode::BAD_REQUEST)?;
+        let source = caller.build_source(PlayoutEvidence::Marks, Some(state.encode()), has_waited);
         let (call_sids, copy_url) = (&self.failover.call_sids, self.failover.choose_copy_url());
         if let Some(credentials) = call_sids.find_unanswered_call(&call_sid) {
             let registration = call_sids.register_call(&call_sid, Some(credentials.call_id));
@@ -117,14 +147,10 @@ impl Webhooks {
         }
         let registration = call_sids.register_call(&call_sid, None);
         let mut leg = self.link.start_leg(source).await;
-        match leg.wait_until_started().await {
-            Ok(call) => {
-                registration.set_call_id(call.credentials.call_id);
-                Ok(self.connect_stream(leg, registration, call.credentials, urls, copy_url))
-            }
-            Err(LegOutcome::GatewayFull) => Err(StatusCode::SERVICE_UNAVAILABLE),
-            Err(_) => Ok(twiml::REJECT.to_owned()),
-        }
+        let call = leg.wait_until_started().await?;
+        registration.set_call_id(call.credentials.call_id);
+        self.failover.overflow.record_admission(caller);
+        Ok(self.connect_stream(leg, registration, call.credentials, urls, copy_url))
     }
 
     /// Answers the redirect that follows the end of a stream or of a dial, on any gateway. After a
@@ -156,11 +182,11 @@ impl Webhooks {
                     &credentials,
                     attempt,
                     ADOPTION_TIMEOUT,
-                    self.transfer_to.as_deref(),
+                    &self.failover.build_apology(urls, credentials.call_id),
                 );
             }
         };
-        match (state, &self.transfer_to) {
+        match (state, &self.failover.transfer_to) {
             (Ok(Some(CarrierState::TwilioTransfer(reason))), Some(number))
                 if !attempt.follows_dial =>
             {
@@ -174,11 +200,9 @@ impl Webhooks {
                     .register_call(&form.get_call_sid(), Some(credentials.call_id));
                 self.connect_stream(leg, registration, credentials, urls, None)
             }
-            (Err(LegOutcome::Failed), number) => {
-                twiml::build_apology(number.as_deref(), credentials.call_id)
-            }
+            (Err(LegOutcome::Failed), _) => self.failover.build_apology(urls, credentials.call_id),
             // The call has closed as transferred, but the caller is still waiting.
-            (Err(_), _) if attempt.follows_dial => twiml::build_apology(None, credentials.call_id),
+            (Err(_), _) if attempt.follows_dial => twiml::build_apology(""),
             (Err(_), _) => twiml::HANG_UP.to_owned(),
         }
     }
@@ -187,9 +211,9 @@ impl Webhooks {
     pub async fn serve_stream(&self, stream: TwilioStream, start: Start) {
         let parameters = start.custom_parameters;
         let (Some(call_id), Some(token)) = (&parameters.call_id, &parameters.token) else {
-            if let Some(source) =
-                build_new_source(parameters.from.as_deref(), parameters.to.as_deref(), None)
+            if let Some(caller) = parse_caller(parameters.from.as_deref(), parameters.to.as_deref())
             {
+                let source = caller.build_source(PlayoutEvidence::Marks, None, false);
                 let mut leg = self.link.start_leg(source).await;
                 if leg.wait_until_started().await.is_ok() {
                     self.control_call(leg, stream, watch::Sender::default())
@@ -259,7 +283,7 @@ impl Webhooks {
                     leg.send_command(Command::Close(CloseReason::PlatformFailure))
                         .await
                 });
-                return twiml::build_apology(self.transfer_to.as_deref(), credentials.call_id);
+                return self.failover.build_apology(urls, credentials.call_id);
             }
             (_, Some(url)) => twiml::build_copy_verb(&url, &credentials),
             (0, None) => String::new(),
@@ -306,7 +330,7 @@ impl Webhooks {
         let mut is_transferring = false;
         loop {
             match leg.next_event().await {
-                LegEvent::TransferRequested(_) if self.transfer_to.is_none() => {
+                LegEvent::TransferRequested(_) if self.failover.transfer_to.is_none() => {
                     leg.send_command(Command::FailTransfer).await
                 }
                 // Any gateway may get the redirect, so the decision to dial goes through the log.
@@ -321,6 +345,9 @@ impl Webhooks {
                 | LegEvent::ContinuityChanged(_)
                 | LegEvent::SuppressionChanged { .. }
                 | LegEvent::Started(_)
+                | LegEvent::LocalStarted
+                | LegEvent::PromptFinished
+                | LegEvent::KeyPressed(_)
                 | LegEvent::ProbeRequested
                 | LegEvent::SourceConfirmed(_)
                 | LegEvent::OwnershipChanged(_) => {}
@@ -347,21 +374,15 @@ impl Webhooks {
     }
 }
 
-fn build_new_source(
-    from: Option<&str>,
-    to: Option<&str>,
-    state: Option<&CarrierState>,
-) -> Option<CallSource> {
+fn parse_caller(from: Option<&str>, to: Option<&str>) -> Option<Caller> {
     let [from, to] = [from, to].map(|number| {
         number
             .filter(|number| number.len() <= MAX_CALLER_NUMBER_LENGTH)
             .map(str::to_owned)
     });
-    Some(CallSource::New {
-        caller_number: from?,
+    Some(Caller {
+        number: from?,
         dialled_number: to,
-        playout_evidence: kiln_protocol::record::PlayoutEvidence::Marks,
-        carrier_state: state.map(|state| state.encode()),
     })
 }
 

@@ -20,6 +20,7 @@ fn any_audio_in_a_backlog_extends_a_hold_because_an_info_key_may_follow() {
         client.handle_connected(now, connection, 0);
         client.handle_downlink(now, connection, &downlink).unwrap();
         let source = CallSource::New {
+            has_waited: false,
             caller_number: String::new(),
             dialled_number: None,
             playout_evidence: Default::default(),

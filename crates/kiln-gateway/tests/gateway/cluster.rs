@@ -52,6 +52,7 @@ pub struct Cluster {
     /// The zone of the nodes that start next.
     pub zone: u32,
     pub settings: Settings,
+    pub overflow: kiln_gateway::OverflowSetup,
     state: Arc<Mutex<ControllerState>>,
     seeds: Vec<Member>,
     /// Refuses a draining gateway of another test, whose controller had the same port.
@@ -73,6 +74,7 @@ impl Cluster {
         let mut cluster = Self {
             zone: 0,
             settings,
+            overflow: Default::default(),
             state: Arc::default(),
             seeds: Vec::new(),
             id: ClusterId {
@@ -101,6 +103,7 @@ impl Cluster {
             sip_tls: Some(sip_tls_address),
         };
         let (node, settings) = (self.start_node(Role::Gateway), self.settings.clone());
+        let overflow = self.overflow.clone();
         let gateway = Gateway {
             name: node.member().name.clone(),
             twilio_address,
@@ -108,8 +111,14 @@ impl Cluster {
             sip_tls_address,
             node: node.handle(),
             thread: std::thread::spawn(|| {
-                kiln_gateway::run(settings, node, listeners, vec![[APOLOGY_SAMPLE; 160]; 2])
-                    .unwrap()
+                kiln_gateway::run(
+                    settings,
+                    node,
+                    listeners,
+                    vec![[APOLOGY_SAMPLE; 160]; 2],
+                    overflow,
+                )
+                .unwrap()
             }),
         };
         wait_until(|| gateway.node.get_status().is_ready);

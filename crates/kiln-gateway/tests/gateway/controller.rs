@@ -58,6 +58,9 @@ pub struct ControllerState {
     pub is_open_delayed: bool,
     pub delayed_open: Option<(Route, Request)>,
     pub free_call_count: Option<u32>,
+    pub dropped_callers: Vec<u32>,
+    /// `Open::uses_reserve` of the hosted call.
+    pub uses_reserve: bool,
     /// Frames are recorded but not acknowledged.
     pub is_log_stalled: bool,
     /// Only acknowledgements extend a lease.
@@ -306,7 +309,7 @@ impl ControllerState {
                     read_clock(),
                     &build_attachment(Resume::default()),
                 ));
-                self.caller_number = open.caller_number;
+                (self.uses_reserve, self.caller_number) = (open.uses_reserve(), open.caller_number);
                 self.send_control(Reply::Opened(Opened {
                     call_id: CALL_ID,
                     resume_token: TOKEN,
@@ -534,6 +537,7 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
                 (state.hears_no_gateway || *name == state.unheard_gateway).then_some(60_000_000);
             downlink.allows_masked_tokens = Some(!state.has_old_gateway);
             downlink.free_call_count = state.free_call_count;
+            downlink.dropped_callers.clone_from(&state.dropped_callers);
             downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);
             downlink.echoed_clock_us = Some(if *name == state.slow_gateway {
                 read_clock().as_micros() - 150_000

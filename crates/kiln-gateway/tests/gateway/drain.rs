@@ -46,6 +46,7 @@ fn measure_drain_s(outage_s: std::ops::Range<u64>) -> u64 {
         .handle_connected(started_at, connection, 0);
     send_downlink(&mut gateway, started_at, None);
     let source = CallSource::New {
+        has_waited: false,
         caller_number: String::new(),
         dialled_number: None,
         playout_evidence: Default::default(),

@@ -4,6 +4,7 @@ mod backlog;
 mod cluster;
 mod controller;
 mod drain;
+mod overflow;
 mod packet_paths;
 mod playout;
 mod redundancy;

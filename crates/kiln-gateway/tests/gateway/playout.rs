@@ -52,6 +52,7 @@ fn queue_frames(
         .unwrap();
     for stream in 0..CALL_COUNT {
         let source = CallSource::New {
+            has_waited: false,
             caller_number: String::new(),
             dialled_number: None,
             playout_evidence: Default::default(),

@@ -14,19 +14,19 @@ use crate::sip_carrier::{
 };
 use crate::twilio::{Twilio, extract_text};
 
-const TWILIO: Twilio = Twilio {
+pub const TWILIO: Twilio = Twilio {
     certificate: None,
     auth_token: "token",
 };
 
 /// Twilio's REST API.
-struct MockApi {
+pub struct MockApi {
     listener: TcpListener,
     token_file: tempfile::NamedTempFile,
 }
 
 impl MockApi {
-    fn start(cluster: &mut Cluster) -> Self {
+    pub fn start(cluster: &mut Cluster) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         socket2::SockRef::from(&listener)
             .set_read_timeout(Some(TIMEOUT))
@@ -46,7 +46,7 @@ impl MockApi {
     }
 
     /// Answers a request for `resource` with `status`, and returns its form.
-    fn answer_request(&self, resource: &str, status: u16) -> BTreeMap<String, String> {
+    pub fn answer_request(&self, resource: &str, status: u16) -> BTreeMap<String, String> {
         self.answer_request_with_token("token", resource, status)
     }
 
@@ -60,7 +60,7 @@ impl MockApi {
         let mut head = String::new();
         while stream.read_line(&mut head).unwrap() > 2 {}
         assert!(
-            head.starts_with(&format!("POST /2010-04-01/Accounts/AC1/Calls/{resource} ")),
+            head.starts_with(&format!("POST /2010-04-01/Accounts/AC1/Calls{resource} ")),
             "{head}"
         );
         assert_eq!(
@@ -173,8 +173,8 @@ fn call_of_a_frozen_gateway_is_redirected_through_the_api_until_that_succeeds() 
     cluster
         .lock_controller()
         .request_adoption(&gateways[1].name);
-    api.answer_request("CA1.json", 429);
-    let twiml = &api.answer_request("CA1.json", 200)["Twiml"];
+    api.answer_request("/CA1.json", 429);
+    let twiml = &api.answer_request("/CA1.json", 200)["Twiml"];
     assert!(
         twiml.contains(&gateways[1].name) && twiml.contains("<Redirect>https://localhost/twilio/"),
         "{twiml}"
@@ -211,8 +211,8 @@ fn auth_token_is_rotated_without_a_restart() {
     }
     let _call = TWILIO.start_call(&cluster, &gateways[0]);
     (cluster.lock_controller()).request_adoption(&gateways[1].name);
-    api.answer_request_with_token("next", "CA1.json", 401);
-    api.answer_request_with_token("token", "CA1.json", 200);
+    api.answer_request_with_token("next", "/CA1.json", 401);
+    api.answer_request_with_token("token", "/CA1.json", 200);
 }
 
 #[test]
@@ -233,7 +233,7 @@ fn redundant_stream_goes_to_another_gateway_and_is_restored() {
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
 
     drop(copy);
-    let form = api.answer_request("CA1/Streams.json", 201);
+    let form = api.answer_request("/CA1/Streams.json", 201);
     assert_eq!(
         [
             &form["Url"],

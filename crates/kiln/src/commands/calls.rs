@@ -281,6 +281,9 @@ fn erase_calls(admin: &Admin, target: &ErasureTarget, operator: &str) -> Result<
         eprintln!("warning: call {call_id} is not archived yet; repeat the command after it ends");
     }
     print_output(&format!("Calls erased: {}\n", report.erased_calls.len()))?;
+    if report.is_callback_erased {
+        print_output("Callbacks erased: 1\n")?;
+    }
     Ok(if report.is_complete() {
         ExitCode::SUCCESS
     } else {

@@ -6,6 +6,7 @@ pub(crate) mod archive;
 pub(crate) mod bench;
 #[cfg(feature = "benchmark")]
 pub(crate) mod call;
+pub(crate) mod callbacks;
 pub(crate) mod calls;
 pub(crate) mod cluster;
 mod cluster_status;

@@ -1,10 +1,12 @@
 //! `kiln gateway`.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use kiln_archive::Archive;
 use kiln_cluster::{NodeKind, Port};
-use kiln_gateway::{APOLOGY_TEXT, Listeners, Settings};
+use kiln_gateway::{APOLOGY_TEXT, Listeners, OverflowSettings, OverflowSetup, Settings};
 use kiln_models::script::encode_fixed_prompt;
 use kiln_protocol::Audio;
 use kiln_protocol::node::Stage;
@@ -16,7 +18,12 @@ const HEAP_BYTES_PER_CALL: usize = 128 << 10;
 
 pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
-    load_apology(&settings)?;
+    if let Some(path) = &settings.apology_file {
+        read_prompt(path).context("gateway.apology_file")?;
+    }
+    for prompt in load_overflow_settings(context, &settings)?.prompts.values() {
+        (prompt.audio_file.as_deref().map(read_prompt).transpose()).context("overflow.prompts")?;
+    }
     check_models(context, &settings)?;
     let has_gateway_pool = (context.config.settings.pools.values()).any(|pool| pool.gateways > 0);
     ensure!(
@@ -104,13 +111,48 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
         .collect();
     let call_count = context.compute_share().rated_call_count;
     crate::heap::prefault_heap(HEAP_BYTES_PER_CALL * call_count as usize);
-    let apology = if context.config.settings.has_speech_models() && settings.apology_file.is_none()
-    {
-        super::speech::synthesize_prompt(&context.config, APOLOGY_TEXT)?
-    } else {
-        load_apology(&settings)?
+    let apology = load_prompt(context, APOLOGY_TEXT, settings.apology_file.as_deref())
+        .context("gateway.apology_file")?;
+    let overflow = load_overflow(context, &settings)?;
+    kiln_gateway::run(
+        settings,
+        context.start_node()?,
+        listeners,
+        apology,
+        overflow,
+    )
+}
+
+fn load_overflow_settings(
+    NodeContext { config, .. }: &NodeContext,
+    gateway: &Settings,
+) -> Result<OverflowSettings> {
+    let mut settings: OverflowSettings =
+        config.parse_section("overflow", &config.settings.overflow)?;
+    for path in (settings.prompts.values_mut()).filter_map(|prompt| prompt.audio_file.as_mut()) {
+        *path = config.resolve_path(path);
+    }
+    (settings.validate(gateway.twilio.account_sid.is_some()))
+        .with_context(|| config.path.display().to_string())?;
+    Ok(settings)
+}
+
+fn load_overflow(context: &NodeContext, gateway: &Settings) -> Result<OverflowSetup> {
+    let mut setup = OverflowSetup {
+        settings: load_overflow_settings(context, gateway)?,
+        ..Default::default()
     };
-    kiln_gateway::run(settings, context.start_node()?, listeners, apology)
+    for &prompt in setup.settings.list_prompts() {
+        let path =
+            (setup.settings.prompts.get(&prompt)).and_then(|prompt| prompt.audio_file.as_deref());
+        let audio = load_prompt(context, setup.settings.get_text(prompt), path)
+            .context("overflow.prompts")?;
+        setup.prompts.insert(prompt, audio.into());
+    }
+    if setup.settings.callback.is_some() {
+        setup.archive = Some(Archive::open(&context.config.load_archive_settings()?)?);
+    }
+    Ok(setup)
 }
 
 fn load_settings(context: &NodeContext) -> Result<Settings> {
@@ -123,10 +165,21 @@ fn load_settings(context: &NodeContext) -> Result<Settings> {
     Ok(settings)
 }
 
-fn load_apology(settings: &Settings) -> Result<Vec<Audio>> {
-    let Some(path) = &settings.apology_file else {
-        return Ok(encode_fixed_prompt(APOLOGY_TEXT, rand::random()));
-    };
-    let channels = kiln_audio::wav::read_wav(path).context("gateway.apology_file")?;
-    Ok(channels[0].as_chunks().0.to_vec())
+/// Returns the audio in the file at `path`, or else `text` as the cluster's models would say it.
+fn load_prompt(
+    NodeContext { config, .. }: &NodeContext,
+    text: &str,
+    path: Option<&Path>,
+) -> Result<Vec<Audio>> {
+    match path {
+        Some(path) => read_prompt(path),
+        None if config.settings.has_speech_models() => {
+            super::speech::synthesize_prompt(config, text)
+        }
+        None => Ok(encode_fixed_prompt(text, rand::random())),
+    }
+}
+
+fn read_prompt(path: &Path) -> Result<Vec<Audio>> {
+    Ok(kiln_audio::wav::read_wav(path)?[0].as_chunks().0.to_vec())
 }

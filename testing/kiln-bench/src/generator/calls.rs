@@ -28,6 +28,7 @@ pub(super) enum CallState {
         session: Session<Persona>,
         identity: Identity,
     },
+    Waiting(Box<super::waiting::WaitingCall>),
     Closing(Box<ClosingSession>),
     Vacant,
 }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod population;
+mod waiting;
 mod wheel;
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::calls::{CallState, CallTable};
 use self::population::{Identity, Population};
+use self::waiting::{DetachedLine, Person, Promises};
 use self::wheel::TimerWheel;
 use crate::caller::Persona;
 use crate::metrics::{Metrics, TurnLabels};
@@ -120,6 +122,9 @@ pub struct Generator {
     start: Timestamp,
     population: Population,
     calls: CallTable,
+    promises: Promises,
+    /// The serial number of the last frame timer.
+    timer_count: u32,
     active_count: usize,
     /// The sum of the active calls' answer times.
     answer_time_sum: Duration,
@@ -141,6 +146,8 @@ impl Generator {
             schedule,
             start: settings.start,
             calls: CallTable::default(),
+            promises: Promises::default(),
+            timer_count: 0,
             active_count: 0,
             answer_time_sum: Duration::ZERO,
             frame_timers: TimerWheel::new(),
@@ -162,6 +169,7 @@ impl Generator {
         while let Some((identity, persona)) = self.population.poll_dial(now) {
             self.dial(now, identity, persona, transport);
         }
+        self.answer_callbacks(now, transport);
         let mut expired_timers = std::mem::take(&mut self.expired_timers);
         self.frame_timers.collect_expired(now, &mut expired_timers);
         for batch in expired_timers.chunks(BATCH_SIZE) {
@@ -197,7 +205,9 @@ impl Generator {
 
     /// Returns whether every call is released and no caller will dial again.
     pub fn is_finished(&self) -> bool {
-        self.calls.is_empty() && self.population.get_deadline().is_none()
+        self.calls.is_empty()
+            && self.promises.is_empty()
+            && self.population.get_deadline().is_none()
     }
 
     /// Returns the number of answered calls that have not ended.
@@ -264,15 +274,14 @@ impl Generator {
     fn dial(
         &mut self,
         now: Duration,
-        identity: Identity,
+        mut identity: Identity,
         persona: Persona,
         transport: &mut (impl Transport + ?Sized),
     ) {
+        identity.record_attempt(&mut self.metrics.people.counts);
         if self.schedule.is_trunk_down(identity.trunk_index, now) {
             self.metrics.calls.trunk_failures += 1;
-            return self
-                .population
-                .handle_call_end(now, identity, persona, true);
+            return self.end_attempt(now, Person { identity, persona }, true);
         }
         self.metrics.calls.offered += 1;
         self.metrics.calls.redials += u64::from(identity.is_redial);
@@ -299,16 +308,35 @@ impl Generator {
                 return self.finish_dial(event, transport);
             }
             Some(CallState::Active { session, .. }) => {
-                if let Err(reason) = session.handle_event(event, &mut self.metrics) {
-                    self.end_call(event.call, time, reason, transport);
+                match (session.handle_event(event, &mut self.metrics), &event.kind) {
+                    (Ok(()), _) => {}
+                    (Err(reason), TransportEventKind::Diverted) => {
+                        return self.divert_call(event.call, time, reason);
+                    }
+                    (Err(reason), _) => self.end_call(event.call, time, reason, transport),
                 }
             }
+            Some(CallState::Waiting(_)) => return self.handle_waiting_event(event, transport),
             Some(CallState::Closing(session)) => session.handle_event(event, &mut self.metrics),
             Some(CallState::Vacant) | None => return,
         }
-        if matches!(event.kind, TransportEventKind::Released(_))
-            && let CallState::Closing(session) = self.calls.remove(event.call)
-        {
+        if matches!(event.kind, TransportEventKind::Released(_)) {
+            let state = self.calls.remove(event.call);
+            self.finish_session(state, time);
+        }
+    }
+
+    /// Ends the session of a call that stays on the line, in the overflow queue.
+    fn divert_call(&mut self, key: CallKey, time: Duration, reason: EndReason) {
+        if let Some((person, _)) = self.close_session(key, time, reason, &mut DetachedLine) {
+            let state = self.calls.replace_state(key, CallState::Vacant);
+            self.finish_session(state, time);
+            self.start_waiting(key, time, person, false);
+        }
+    }
+
+    fn finish_session(&mut self, state: CallState, time: Duration) {
+        if let CallState::Closing(session) = state {
             let mut call = session.finish(time, &mut self.metrics);
             call.observation.record_single_loss();
             self.outputs
@@ -317,35 +345,60 @@ impl Generator {
     }
 
     fn finish_dial(&mut self, event: &TransportEvent, transport: &(impl Transport + ?Sized)) {
-        let call_id = match event.kind {
-            TransportEventKind::Answered(call_id) => Some(call_id),
-            TransportEventKind::Released(_) => None,
-            _ => return,
-        };
+        use TransportEventKind::{Answered, Diverted, Released};
+        if !matches!(event.kind, Answered(_) | Diverted | Released(_)) {
+            return;
+        }
         let CallState::Dialing {
-            mut identity,
+            identity,
             persona,
             dial_time,
         } = self.calls.replace_state(event.call, CallState::Vacant)
         else {
             return;
         };
-        let time = event.time - self.start;
-        let Some(call_id) = call_id else {
-            self.calls.remove(event.call);
-            self.metrics.calls.refused += 1;
-            self.metrics.refusal.record(time.saturating_sub(dial_time));
-            return self
-                .population
-                .handle_call_end(time, identity, *persona, true);
-        };
+        let (time, persona) = (event.time - self.start, *persona);
+        let person = Person { identity, persona };
+        if let Answered(call_id) = event.kind {
+            (self.metrics.admission).record(time.saturating_sub(dial_time));
+            return self.start_session(event.call, call_id, time, person, transport);
+        }
+        self.metrics.calls.refused += 1;
+        self.metrics.refusal.record(time.saturating_sub(dial_time));
+        if let Diverted = event.kind {
+            return self.start_waiting(event.call, time, person, false);
+        }
+        self.calls.remove(event.call);
+        self.end_attempt(time, person, true);
+    }
+
+    fn end_attempt(&mut self, time: Duration, person: Person, has_failed: bool) {
+        let counts = &mut self.metrics.people.counts;
+        (self.population).handle_call_end(
+            time,
+            person.identity,
+            person.persona,
+            has_failed,
+            counts,
+        );
+    }
+
+    fn start_session(
+        &mut self,
+        key: CallKey,
+        call_id: CallId,
+        time: Duration,
+        Person {
+            mut identity,
+            persona,
+        }: Person,
+        transport: &(impl Transport + ?Sized),
+    ) {
         self.outputs.push_back(GeneratorOutput::Admitted(call_id));
         self.metrics.calls.admitted += 1;
-        self.metrics
-            .admission
-            .record(time.saturating_sub(dial_time));
+        identity.record_admission(&mut self.metrics.people.counts);
         let settings = SessionSettings {
-            key: event.call,
+            key,
             call_id,
             seed: identity.draw_call_seed(),
             caller_number: &identity.caller_number,
@@ -356,17 +409,18 @@ impl Generator {
             has_acknowledgements: transport.has_acknowledgements(),
             has_keyless_copy: transport.has_keyless_copy(),
         };
-        let session = Session::new(*persona, settings);
-        let serial_number = self.metrics.calls.admitted as u32;
+        let session = Session::new(persona, settings);
+        let serial_number = self.timer_count.wrapping_add(1);
+        self.timer_count = serial_number;
         let timer = FrameTimer {
-            key: event.call.0 as u32,
+            key: key.0 as u32,
             serial_number,
         };
         self.frame_timers
             .insert(session.get_deadline() - self.start, timer);
         let trunk_index = identity.trunk_index;
         self.calls.replace_state(
-            event.call,
+            key,
             CallState::Active {
                 serial_number,
                 trunk_index,
@@ -392,7 +446,7 @@ impl Generator {
             identity,
         }) = self.calls.get_mut(key)
         else {
-            return;
+            return self.advance_waiting_call(timer, clock, transport);
         };
         if *serial_number != timer.serial_number {
             return;
@@ -433,13 +487,26 @@ impl Generator {
         reason: EndReason,
         transport: &mut (impl Transport + ?Sized),
     ) {
+        if let Some((person, reason)) = self.close_session(key, time, reason, transport) {
+            let has_failed = !matches!(reason, EndReason::Completed | EndReason::HungUp);
+            self.end_attempt(time, person, has_failed);
+        }
+    }
+
+    fn close_session(
+        &mut self,
+        key: CallKey,
+        time: Duration,
+        reason: EndReason,
+        transport: &mut (impl Transport + ?Sized),
+    ) -> Option<(Person, EndReason)> {
         let CallState::Active {
             identity,
             mut session,
             ..
         } = self.calls.replace_state(key, CallState::Vacant)
         else {
-            return;
+            return None;
         };
         let reason = session.end_call(time, reason, transport);
         record_turns(
@@ -464,9 +531,7 @@ impl Generator {
         let (persona, closing_session) = session.close(reason);
         self.calls
             .replace_state(key, CallState::Closing(Box::new(closing_session)));
-        let has_failed = !matches!(reason, EndReason::Completed | EndReason::HungUp);
-        self.population
-            .handle_call_end(time, identity, persona, has_failed);
+        Some((Person { identity, persona }, reason))
     }
 }
 

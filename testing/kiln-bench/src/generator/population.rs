@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 
 use super::{GeneratorSettings, Shard};
 use crate::caller::{Persona, PersonaSettings, ReplyLengths};
+use crate::overflow::{MAX_ATTEMPT_COUNT, PeopleCounts};
 use crate::random::{convert_ms, derive_rng, derive_seed, draw_poisson_gap};
 use crate::schedule::{Load, Schedule};
 use crate::speech::Composer;
@@ -30,6 +31,11 @@ pub(super) struct Identity {
     /// The closed-loop slot and the index among its callers; `None` in an open loop.
     slot: Option<(u64, u64)>,
     redial_rng: SmallRng,
+    pub overflow_rng: SmallRng,
+    attempt_count: u32,
+    is_served: bool,
+    /// The person counts as settled or as unsettled.
+    is_counted: bool,
 }
 
 enum PendingDial {
@@ -138,9 +144,16 @@ impl Population {
         mut identity: Identity,
         persona: Persona,
         has_failed: bool,
+        counts: &mut PeopleCounts,
     ) {
         let traffic = &self.workload.traffic;
-        if has_failed && identity.redial_rng.random_bool(traffic.redial_probability) {
+        let redials = has_failed && identity.redial_rng.random_bool(traffic.redial_probability);
+        if (!redials || identity.attempt_count >= MAX_ATTEMPT_COUNT)
+            && time < self.schedule.get_end()
+        {
+            counts.unsettled += u64::from(!std::mem::replace(&mut identity.is_counted, true));
+        }
+        if redials {
             let delay =
                 convert_ms(traffic.redial_delay_s.sample(&mut identity.redial_rng) * 1000.0);
             identity.is_redial = true;
@@ -219,6 +232,10 @@ impl Population {
             is_redial: false,
             slot,
             redial_rng: derive_rng(seed, "redial", 0),
+            overflow_rng: derive_rng(seed, "overflow", 0),
+            attempt_count: 0,
+            is_served: false,
+            is_counted: false,
         };
         let persona = Persona::new(PersonaSettings {
             seed,
@@ -234,6 +251,21 @@ impl Population {
 }
 
 impl Identity {
+    pub fn record_attempt(&mut self, counts: &mut PeopleCounts) {
+        counts.count += u64::from(self.attempt_count == 0);
+        self.attempt_count += 1;
+    }
+
+    /// Records that the person is admitted, or holds the promise of a callback.
+    pub fn record_settlement(&mut self, counts: &mut PeopleCounts) {
+        counts.settled += u64::from(!std::mem::replace(&mut self.is_counted, true));
+    }
+
+    pub fn record_admission(&mut self, counts: &mut PeopleCounts) {
+        counts.served += u64::from(!std::mem::replace(&mut self.is_served, true));
+        self.record_settlement(counts);
+    }
+
     /// Draws the seed of a call's line and audio.
     pub fn draw_call_seed(&mut self) -> u64 {
         self.redial_rng.random()

@@ -62,6 +62,16 @@ impl Report {
                 .for_each(|(key, value)| report[key] = value);
         }
         report["faults"] = json!({"scheduled": self.totals.faults_scheduled, "applied": self.totals.faults_applied, "declared": self.totals.faults_declared});
+        let people = &callers.people;
+        report["people"] = json!(people.counts);
+        let decided_count = people.counts.settled + people.counts.unsettled;
+        report["people"]["settled_rate"] =
+            json!(divide_counts(people.counts.settled, decided_count));
+        report["overflow"] = json!({
+            "queue_wait_ms": describe_latency(&people.queue_wait),
+            "callback_wait_ms": describe_latency(&people.callback_wait),
+            "callback_overtaking_ms": describe_latency(&people.callback_overtaking),
+        });
         let moves = &self.totals.carrier_moves;
         report["carrier_limit"] = json!({
             "requests": moves.request_count,

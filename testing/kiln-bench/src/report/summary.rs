@@ -129,6 +129,9 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
     if json["stutter_floor"]["senders"] != 0 {
         write_row("Stutter floor ", &json["stutter_floor"], &[])?;
     }
+    if json["calls"]["refused"] != 0 {
+        write_row("People", &json["people"], &[])?;
+    }
     write_row("Moved calls", &json["moved_calls"], &[])?;
     write_row("Payouts", &json["payouts"], &[])?;
     write_row(

@@ -39,7 +39,9 @@ use crate::random::derive_seed;
 use crate::report::{Measurements, RunDescription};
 use crate::schedule::Schedule;
 use crate::target::{TransportKind, check_running, find_endpoints, list_gateways, open_log_reader};
-use crate::transport::{CarrierPath, Endpoints, GatewayAddress, MoveLimit, TwilioApi};
+use crate::transport::{
+    CarrierPath, Endpoints, GatewayAddress, MoveLimit, OutboundTrunk, TwilioApi,
+};
 use crate::workload::Workload;
 
 /// Covers the wait for `--start-at`, and the calls that outlast the last phase.
@@ -72,6 +74,17 @@ pub fn run_benchmark(
         Some(api) => api.list_overrides(options.redundant_media)?,
         None => Vec::new(),
     };
+    let outbound_trunk = (options.transport == TransportKind::Sip
+        && workload.overflow.has_callbacks())
+    .then(OutboundTrunk::bind)
+    .transpose()?;
+    if options.transport != TransportKind::Ingest {
+        let trunk_uri = outbound_trunk
+            .as_ref()
+            .map(OutboundTrunk::build_uri)
+            .transpose()?;
+        overrides.extend(workload.overflow.list_overrides(options.calls, trunk_uri)?);
+    }
     overrides.extend_from_slice(&options.overrides);
     let profile = kiln_models::Profile::load(options.profile.as_deref())?;
     let local_options = LocalOptions {
@@ -87,14 +100,16 @@ pub fn run_benchmark(
     };
     let test_cluster = TestCluster::start(&local_options, &workload, &options.cores)?;
     let local_cluster = &test_cluster.local;
-    let result = Run::new(
+    let mut run = Run::new(
         options,
         &workload,
         &local_cluster.cluster,
         Some(&test_cluster),
         twilio_api,
-    )?
-    .collect_measurements(save_measurements);
+    )?;
+    run.carrier_path.outbound_trunk = outbound_trunk.map(Arc::new);
+    let result = run.collect_measurements(save_measurements);
+    drop(run);
     if let Some(directory) = &options.dump {
         copy_node_output(&local_cluster.cluster, &directory.join("output"))?;
     }

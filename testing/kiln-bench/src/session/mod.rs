@@ -359,6 +359,10 @@ impl<B: Behavior> Session<B> {
             TransportEventKind::RedundantGatewayAssigned(address) => {
                 observation.record_redundant_gateway(*address)
             }
+            TransportEventKind::Diverted => {
+                (caller.timeline).push((time, CallEvent::Disconnected("overflow".to_owned())));
+                return Err(caller.classify_disconnection());
+            }
             TransportEventKind::AgentDisconnected(cause) => {
                 caller
                     .timeline
@@ -372,6 +376,7 @@ impl<B: Behavior> Session<B> {
                 return Err(EndReason::Dropped);
             }
             TransportEventKind::Answered(_)
+            | TransportEventKind::Said(_)
             | TransportEventKind::Acknowledged(_)
             | TransportEventKind::AgentFrame { .. } => {}
         }

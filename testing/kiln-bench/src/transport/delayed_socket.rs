@@ -129,7 +129,7 @@ mod tests {
         let path = CarrierPath {
             uplink: create_delay(20),
             downlink: create_delay(30),
-            move_limit: None,
+            ..CarrierPath::default()
         };
         let socket = DelayedSocket::bind([127, 0, 0, 1].into(), 0, &path).unwrap();
         let earliest_arrival = read_clock() + Duration::from_millis(49);

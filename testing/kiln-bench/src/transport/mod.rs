@@ -3,6 +3,7 @@
 mod balancer;
 mod carrier;
 mod delayed_socket;
+mod directory;
 pub mod ingest;
 mod move_limit;
 mod path;
@@ -23,6 +24,7 @@ use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
 pub(crate) use self::balancer::select_gateways;
 pub use self::balancer::{CarrierLink, GatewayAddress};
 pub(crate) use self::delayed_socket::DelayedSocket;
+pub use self::directory::OutboundTrunk;
 pub use self::move_limit::MoveLimit;
 pub(crate) use self::move_limit::MoveMetrics;
 pub use self::path::{CarrierPath, PathDelay};
@@ -104,6 +106,10 @@ pub struct TransportEvent {
 pub enum TransportEventKind {
     /// The platform admitted the call under this id.
     Answered(CallId),
+    /// The overflow policy has the call, which is not admitted or no longer. `Answered` may follow.
+    Diverted,
+    /// The carrier has finished saying this text to a diverted call.
+    Said(String),
     /// This many frames, gaps included, are durable.
     Acknowledged(u32),
     /// A frame of agent audio arrived.
@@ -172,6 +178,16 @@ pub trait Transport {
 
     /// Ends an answered call. `Released` follows within a bounded time.
     fn disconnect(&mut self, call: CallKey, disconnection: Disconnection);
+
+    /// Returns the next number that the platform calls.
+    fn poll_ringing_number(&mut self) -> Option<String> {
+        None
+    }
+
+    /// Answers the call to `number` as the diverted `call`. Returns false if it no longer rings.
+    fn answer_callback(&mut self, _call: CallKey, _number: &str) -> bool {
+        false
+    }
 
     /// Returns the next event.
     fn poll_event(&mut self) -> Option<TransportEvent>;

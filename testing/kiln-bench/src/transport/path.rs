@@ -19,6 +19,8 @@ pub struct CarrierPath {
     pub downlink: PathDelay,
     /// The carrier's limit on re-INVITEs or API requests.
     pub move_limit: Option<Arc<super::MoveLimit>>,
+    /// Where the gateways send their outbound INVITEs.
+    pub outbound_trunk: Option<Arc<super::OutboundTrunk>>,
 }
 
 impl CarrierPath {
@@ -38,7 +40,7 @@ impl CarrierPath {
         Self {
             uplink: draw_direction(network.uplink_spikes, "uplink spikes"),
             downlink: draw_direction(network.downlink_spikes, "downlink spikes"),
-            move_limit: None,
+            ..Self::default()
         }
     }
 }

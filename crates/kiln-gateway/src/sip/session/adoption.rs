@@ -37,7 +37,7 @@ pub(in crate::sip) async fn adopt_call(
     };
     let call_id = invitation.credentials.call_id;
     let leg = server.link.start_leg(CallSource::Invited(invitation)).await;
-    let mut session = Session::new(server, queue, leg, call_id, state);
+    let mut session = Session::new(server, queue, leg, Some(call_id), state);
     session.is_adopted = true;
     session.pending_move = Some(PendingMove::new(ticket, permit));
     let ownership = loop {
@@ -89,6 +89,7 @@ impl Session {
         if !self.is_established {
             self.state.negotiation.update_local_key();
         }
+        let number = number.saturating_add(self.state.owner_offset);
         self.acknowledge_earlier_invites(number).await;
         self.is_offer_stale = self.is_offer_pending;
         self.state.dialog.start_owner(number);

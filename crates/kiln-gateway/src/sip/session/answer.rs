@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kiln_client::CallCredentials;
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::record::{CloseReason, PlayoutEvidence};
 use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Header, Method, Request, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
 use super::{Input, ProbeSupport, Session, SessionState, wait_until};
-use crate::leg::{CallSource, CarrierState, Command, LegOutcome};
+use crate::leg::{CallSource, CarrierState, Command, Leg, LegOutcome};
+use crate::overflow::{Caller, OverflowPolicy};
 use crate::sip::address::{parse_caller_number, parse_dialled_number, parse_peer_address};
 use crate::sip::build_header;
 use crate::sip::dialog::Dialog;
@@ -49,6 +50,9 @@ pub(in crate::sip) async fn answer_call(
             session.pending_invite = Some(pending_invite);
             session.connection = transaction.connection.clone();
             session.accept_request(transaction).await;
+            if let (None, Some(caller)) = (session.call_id, session.state.caller.clone()) {
+                Box::pin(session.serve_refused_caller(&caller)).await;
+            }
             session.run().await;
         }
         Err((status, header)) => {
@@ -72,23 +76,52 @@ async fn admit_call(
     transaction.original.headers.unique_push(to_header);
     let mut leg = server.link.start_leg(source).await;
     let contact = server.transport.build_contact(state.protocol);
-    let call = tokio::select! {
+    let result = tokio::select! {
         biased;
         () = ring_until_cancelled(transaction, &mut queue, contact) => {
             leg.send_command(Command::Close(CloseReason::CallerHungUp)).await;
             return Err((StatusCode::RequestTerminated, None));
         }
-        result = leg.wait_until_started() => result.map_err(|outcome| match outcome {
-            // The call of a copy is over, so no other gateway would accept it.
-            LegOutcome::Completed if state.negotiation.is_recording => (StatusCode::NotFound, None),
-            _ => REFUSAL,
-        })?,
+        result = leg.wait_until_started() => result,
     };
-    let mut session = Session::new(server, queue, leg, call.credentials.call_id, state);
+    let call_id = match (result, &state.caller) {
+        (Ok(call), caller) => {
+            caller
+                .iter()
+                .for_each(|caller| server.overflow.record_admission(caller));
+            Some(call.credentials.call_id)
+        }
+        // The call of a copy is over, so no other gateway would accept it.
+        (Err(LegOutcome::Completed), None) => return Err((StatusCode::NotFound, None)),
+        (Err(LegOutcome::GatewayFull), _) | (_, None) => return Err(REFUSAL),
+        (Err(_), Some(_)) => {
+            leg = start_overflow(&server).await?;
+            None
+        }
+    };
+    let mut session = Session::new(server, queue, leg, call_id, state);
     if !session.configure_media().await {
         return Err(REFUSAL);
     }
     Ok(session)
+}
+
+/// Returns the leg on which a refused caller hears the overflow policy, or else the response.
+async fn start_overflow(server: &SipServer) -> Result<Leg, Rejection> {
+    if let Some(uri) = server.overflow.build_redirect_uri() {
+        server
+            .overflow
+            .counters
+            .increment("overflow_calls_redirected");
+        return Err((
+            StatusCode::MovedTemporarily,
+            Some(build_header("Contact", format!("<{uri}>"))),
+        ));
+    }
+    match server.overflow.settings.policy {
+        OverflowPolicy::Busy => Err(REFUSAL),
+        _ => server.link.start_local_leg().await.ok_or(REFUSAL),
+    }
 }
 
 fn parse_invite(
@@ -113,17 +146,12 @@ fn parse_invite(
     negotiation.required_label = recorded_call
         .as_ref()
         .and_then(|call| call.caller_label.clone());
-    let mut state = SessionState {
-        dialog: Dialog::accept(invite).ok_or(MALFORMED)?,
+    let mut state = SessionState::new(
+        Dialog::accept(invite).ok_or(MALFORMED)?,
         negotiation,
         protocol,
-        timer: None,
-        has_pending_refer: false,
-        is_source_continuous: false,
-        sends_all_silence: false,
-        confirmed_source: None,
-        probe_support: ProbeSupport::from_invite(invite),
-    };
+    );
+    state.probe_support = ProbeSupport::from_invite(invite);
     (state.apply_request(invite)).map_err(|(status, header)| (status, Some(header)))?;
     if let Some(call) = recorded_call {
         let credentials = CallCredentials {
@@ -132,17 +160,18 @@ fn parse_invite(
         };
         return Ok((state, CallSource::Redundant(credentials)));
     }
+    let caller = Caller {
+        number: parse_caller_number(invite).ok_or(MALFORMED)?,
+        dialled_number: parse_dialled_number(invite),
+    };
+    state.caller = Some(caller.clone());
     // The RTP port is not known yet, but a re-INVITE must have a higher SDP version than the answer.
     let mut answered_state = Box::new(state.clone());
     answered_state
         .negotiation
         .build_description((server.transport.public_ip, 0).into(), false);
-    let source = CallSource::New {
-        caller_number: parse_caller_number(invite).ok_or(MALFORMED)?,
-        dialled_number: parse_dialled_number(invite),
-        playout_evidence: kiln_protocol::record::PlayoutEvidence::Reports,
-        carrier_state: Some(CarrierState::Sip(answered_state).encode()),
-    };
+    let carrier_state = Some(CarrierState::Sip(answered_state).encode());
+    let source = caller.build_source(PlayoutEvidence::Reports, carrier_state, false);
     Ok((state, source))
 }
 

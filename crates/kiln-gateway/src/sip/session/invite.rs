@@ -310,20 +310,20 @@ impl Session {
         self.reinvite_at = Some(Instant::now() + MAX_RETRY_DELAY.mul_f64(rand::random()));
     }
 
-    fn build_description(&mut self, is_offer: bool) -> Vec<u8> {
+    pub(super) fn build_description(&mut self, is_offer: bool) -> Vec<u8> {
         self.state.negotiation.build_description(
             SocketAddr::new(self.server.transport.public_ip, self.rtp_port),
             is_offer,
         )
     }
 
-    fn build_session_headers(&self, is_request: bool, has_body: bool) -> Vec<Header> {
+    pub(super) fn build_session_headers(&self, is_request: bool, has_body: bool) -> Vec<Header> {
         let mut headers = vec![
             self.server.transport.build_contact(self.state.protocol),
             build_header("Allow", ALLOWED_METHODS),
             build_header("Supported", "timer"),
-            build_header(CALL_ID_HEADER, self.call_id),
         ];
+        headers.extend(self.call_id.map(|id| build_header(CALL_ID_HEADER, id)));
         headers.extend(self.state.timer.map(|timer| timer.build_header(is_request)));
         headers.extend(has_body.then(|| build_header("Content-Type", "application/sdp")));
         headers

@@ -48,7 +48,7 @@ impl PendingMove {
     pub async fn wait_for_event(pending_move: &mut Option<Self>) -> MoveEvent {
         let Some(Self {
             stage: Stage::Queued(permit),
-            withdrawal: Some(withdrawal),
+            withdrawal,
             ..
         }) = pending_move
         else {
@@ -56,7 +56,7 @@ impl PendingMove {
         };
         tokio::select! {
             biased;
-            _ = withdrawal => MoveEvent::Withdrawn,
+            Some(_) = async { Some(withdrawal.as_mut()?.await) } => MoveEvent::Withdrawn,
             permit = permit => MoveEvent::Permitted(permit),
         }
     }
@@ -100,8 +100,9 @@ impl Session {
     pub(super) async fn report_move(&mut self) {
         if let Some(pending_move) = &mut self.pending_move
             && pending_move.withdrawal.is_none()
+            && let Some(call_id) = self.call_id
         {
-            pending_move.withdrawal = Some(self.leg.report_move(self.call_id).await);
+            pending_move.withdrawal = Some(self.leg.report_move(call_id).await);
         }
     }
 

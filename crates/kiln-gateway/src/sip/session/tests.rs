@@ -40,17 +40,12 @@ fn parse_invite(bytes: &[u8]) -> Option<String> {
     TransactionKey::from_request(&invite, TransactionRole::Server).ok()?;
     SipConnection::parse_target_from_via(invite.via_header().ok()?).ok();
     let caller_number = parse_caller_number(&invite);
-    let mut state = SessionState {
-        dialog: Dialog::accept(&invite)?,
-        negotiation: Negotiation::new(address.ip(), false),
-        protocol: Protocol::Udp,
-        timer: None,
-        has_pending_refer: false,
-        is_source_continuous: false,
-        sends_all_silence: false,
-        confirmed_source: None,
-        probe_support: ProbeSupport::from_invite(&invite),
-    };
+    let mut state = SessionState::new(
+        Dialog::accept(&invite)?,
+        Negotiation::new(address.ip(), false),
+        Protocol::Udp,
+    );
+    state.probe_support = ProbeSupport::from_invite(&invite);
     state.apply_request(&invite).ok()?;
     state.negotiation.build_description(address, false);
     let bye = state

@@ -62,18 +62,27 @@ impl Session {
 
     /// Returns `None` if no target is configured.
     fn send_refer(&mut self, reason: CloseReason) -> Option<Transfer> {
-        let target = self.server.settings.transfer_to.as_ref()?;
+        let is_rescue = reason == CloseReason::PlatformFailure;
+        let redirect_uri = self
+            .server
+            .overflow
+            .build_redirect_uri()
+            .filter(|_| is_rescue);
+        let target = redirect_uri
+            .as_ref()
+            .or(self.server.settings.transfer_to.as_ref())?;
+        let call_id = self.call_id?;
         // The carrier copies a header in the target's URI into its INVITE to the target.
         let separator = if target.contains('?') { '&' } else { '?' };
         let uri_header = if target.starts_with("tel:") {
             String::new()
         } else {
-            format!("{separator}{CALL_ID_HEADER}={}", self.call_id)
+            format!("{separator}{CALL_ID_HEADER}={call_id}")
         };
         let headers = vec![
             self.server.transport.build_contact(self.state.protocol),
             build_header("Refer-To", format!("<{target}{uri_header}>")),
-            build_header(CALL_ID_HEADER, self.call_id),
+            build_header(CALL_ID_HEADER, call_id),
         ];
         self.send_request(Method::Refer, headers, Vec::new());
         Some(Transfer {

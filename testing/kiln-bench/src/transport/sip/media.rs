@@ -148,6 +148,12 @@ impl MediaSockets {
         Ok(self.sockets[key.0 / self.calls_per_socket].local_addr()?)
     }
 
+    /// Returns whether a call on the socket of `key` has a stream to `peer`.
+    pub fn is_route_in_use(&self, key: CallKey, peer: SocketAddr) -> bool {
+        self.find_call(key.0 / self.calls_per_socket, peer)
+            .is_some()
+    }
+
     /// Starts the call's stream or moves it to `peer`.
     pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr, link: Arc<CarrierLink>) {
         let stream = match self.take_stream(key) {

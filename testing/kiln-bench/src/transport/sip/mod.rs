@@ -1,5 +1,6 @@
 //! Acts as a SIP trunk over UDP: INVITE, RTP and BYE, following a re-INVITE to another gateway.
 
+mod callbacks;
 mod media;
 mod message;
 mod network;
@@ -15,6 +16,7 @@ use kiln_net::read_clock;
 use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
 use rustc_hash::FxHashMap;
 
+use self::callbacks::Callbacks;
 use self::media::{AgentPacket, MediaSockets};
 use self::message::{DEFAULT_USER, Dialog, Message, build_sdp, build_tail};
 use self::network::Network;
@@ -34,6 +36,7 @@ const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
 /// A request without a final response for this long has failed.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(4);
 const RING_TIMEOUT: Duration = Duration::from_secs(10);
+const CALL_ID_HEADER: &str = "X-Kiln-Call-Id";
 const MAX_DATAGRAM_BYTES: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,6 +52,7 @@ enum State {
 struct Call {
     state: State,
     dialog: Dialog,
+    is_admitted: bool,
     caller_number: String,
     contact: String,
     sdp: String,
@@ -66,6 +70,7 @@ pub(super) struct SipTransport {
     signalling_reader: DatagramReader,
     dialled_user: String,
     move_limit: Option<Arc<MoveLimit>>,
+    callbacks: Option<Callbacks>,
     recordings: Option<Recordings>,
     calls: DenseMap<Call>,
     /// By `Call-ID`.
@@ -107,6 +112,7 @@ impl SipTransport {
             },
             dialled_user: DEFAULT_USER.to_owned(),
             move_limit: path.move_limit.clone(),
+            callbacks: path.outbound_trunk.clone().map(Callbacks::new),
             calls: DenseMap::new(),
             keys: FxHashMap::default(),
             error: None,
@@ -132,6 +138,7 @@ impl SipTransport {
                 attempt_count,
             },
             dialog,
+            is_admitted: false,
             caller_number,
             contact,
             sdp: build_sdp(
@@ -252,27 +259,56 @@ impl SipTransport {
                     response.get_media_address()?,
                     self.network.balancer.find_link(source),
                 );
-                let call_id = response.get_header("X-Kiln-Call-Id")?.parse()?;
-                self.network
-                    .events
-                    .push(key, TransportEventKind::Answered(call_id));
-                self.network
-                    .events
-                    .push(key, TransportEventKind::GatewayAssigned(source));
-                if let Some(recordings) = &mut self.recordings {
-                    recordings.start_recording(
-                        key,
-                        call_id,
-                        (&call.contact, &call.sdp),
-                        source,
-                        &mut self.network,
-                    );
-                }
+                self.record_admission(key, response, source)
+            }
+            // The caller's own carrier would follow the redirect.
+            State::Inviting { .. } if status < 400 => {
+                self.release_call(key, format!("SIP {status}"));
                 Ok(())
             }
             State::Inviting { .. } => self.handle_request_failure(key, format!("SIP {status}")),
             State::Established | State::Closing(_) => Ok(()),
         }
+    }
+
+    /// Announces whether the session of `message` is admitted, which it is if that names the call's id.
+    fn record_admission(
+        &mut self,
+        key: CallKey,
+        message: &Message,
+        source: SocketAddr,
+    ) -> Result<()> {
+        let call = self
+            .calls
+            .get_mut(key.0)
+            .context("the call does not exist")?;
+        let call_id = message
+            .get_header(CALL_ID_HEADER)
+            .ok()
+            .map(str::parse)
+            .transpose()?;
+        call.is_admitted = call_id.is_some();
+        let Some(call_id) = call_id else {
+            (self.callbacks.iter())
+                .for_each(|callbacks| callbacks.register_number(&call.caller_number));
+            if let Some(recordings) = &mut self.recordings {
+                recordings.stop_recording(key, &mut self.network);
+            }
+            self.network.events.push(key, TransportEventKind::Diverted);
+            return Ok(());
+        };
+        (self.network.events).push(key, TransportEventKind::Answered(call_id));
+        (self.network.events).push(key, TransportEventKind::GatewayAssigned(source));
+        if let Some(recordings) = &mut self.recordings {
+            recordings.start_recording(
+                key,
+                call_id,
+                (&call.contact, &call.sdp),
+                source,
+                &mut self.network,
+            );
+        }
+        Ok(())
     }
 
     fn handle_request(&mut self, request: &Message, source: SocketAddr) -> Result<()> {
@@ -332,6 +368,9 @@ impl SipTransport {
                         request.get_media_address()?,
                         self.network.balancer.find_link(source),
                     );
+                    if request.get_header(CALL_ID_HEADER).is_ok() != call.is_admitted {
+                        return self.record_admission(key, request, source);
+                    }
                     self.network
                         .events
                         .push(key, TransportEventKind::LegReplaced);
@@ -478,6 +517,17 @@ impl Transport for SipTransport {
         }
     }
 
+    fn poll_ringing_number(&mut self) -> Option<String> {
+        self.callbacks.as_mut()?.ringing_numbers.pop_front()
+    }
+
+    fn answer_callback(&mut self, key: CallKey, number: &str) -> bool {
+        self.accept_invite(key, number).unwrap_or_else(|error| {
+            self.error = Some(error);
+            false
+        })
+    }
+
     fn poll_event(&mut self) -> Option<TransportEvent> {
         self.network.events.pop()
     }
@@ -504,6 +554,10 @@ impl NetworkTransport for SipTransport {
         self.read_signalling()?;
         if self.poller.take_scan(now) {
             self.check_timeouts(now)?;
+            if let Some(callbacks) = &mut self.callbacks {
+                callbacks
+                    .read_requests(&self.network, |call_id| self.keys.contains_key(call_id))?;
+            }
             if let Some(recordings) = &mut self.recordings {
                 recordings.check_timeouts(now, &mut self.network);
             }

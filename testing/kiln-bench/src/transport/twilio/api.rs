@@ -1,8 +1,9 @@
-//! The two requests of Twilio's REST API that change a live call.
+//! The requests of Twilio's REST API that place a call and change a live one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::time::Duration;
 
 use anyhow::Result;
 use axum::extract::{Form, Path, State};
@@ -10,10 +11,12 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::routing::post;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use kiln_cluster::Override;
+use kiln_protocol::Timestamp;
 use tokio::sync::oneshot;
 
 use super::twiml::{StreamTarget, Verb, parse_twiml};
 use crate::transport::CallKey;
+use crate::transport::directory::Directory;
 use crate::transport::move_limit::{API_LATENCY, MoveLimit};
 
 pub(super) const ACCOUNT_SID: &str = "AC00000000000000000000000000000000";
@@ -31,7 +34,16 @@ pub(super) struct ApiRequest {
     pub acceptance: oneshot::Sender<()>,
 }
 
+/// A call that the platform places.
+pub(super) struct OutboundCall {
+    pub number: String,
+    pub url: String,
+    pub status_url: String,
+    pub rings_until: Timestamp,
+}
+
 struct Registry {
+    directory: Directory<OutboundCall>,
     authorization: String,
     limit: OnceLock<Arc<MoveLimit>>,
     /// By transport index.
@@ -63,6 +75,7 @@ impl TwilioApi {
                 "Basic {}",
                 BASE64_STANDARD.encode(format!("{ACCOUNT_SID}:{token}"))
             ),
+            directory: Directory::default(),
             limit: OnceLock::new(),
             senders: Mutex::default(),
         });
@@ -70,6 +83,10 @@ impl TwilioApi {
             .route(
                 &format!("/2010-04-01/Accounts/{ACCOUNT_SID}/Calls/{{*resource}}"),
                 post(handle_request),
+            )
+            .route(
+                &format!("/2010-04-01/Accounts/{ACCOUNT_SID}/Calls.json"),
+                post(handle_new_call),
             )
             .with_state(Arc::clone(&registry));
         runtime.spawn(axum::serve(listener, router).into_future());
@@ -100,6 +117,10 @@ impl TwilioApi {
         .collect()
     }
 
+    pub(super) fn register_number(&self, number: &str, sender: &mpsc::Sender<OutboundCall>) {
+        self.registry.directory.register_number(number, sender);
+    }
+
     pub(crate) fn set_limit(&self, limit: Arc<MoveLimit>) {
         self.registry.limit.get_or_init(|| limit);
     }
@@ -126,6 +147,34 @@ pub(super) fn create_call_sid(transport_index: usize, call: CallKey) -> String {
     )
 }
 
+async fn handle_new_call(
+    State(registry): State<Arc<Registry>>,
+    headers: HeaderMap,
+    Form(mut form): Form<BTreeMap<String, String>>,
+) -> (StatusCode, &'static str) {
+    let mut parse_call = || {
+        let timeout = Duration::from_secs(form.remove("Timeout")?.parse().ok()?);
+        Some(OutboundCall {
+            number: form.remove("To")?,
+            url: form.remove("Url")?,
+            status_url: form.remove("StatusCallback")?,
+            rings_until: kiln_net::read_clock() + timeout,
+        })
+    };
+    let status = if !registry.is_authorized(&headers) {
+        StatusCode::UNAUTHORIZED
+    } else if parse_call().is_some_and(|call| {
+        registry
+            .directory
+            .forward_request(&call.number.clone(), call)
+    }) {
+        StatusCode::CREATED
+    } else {
+        StatusCode::BAD_REQUEST
+    };
+    (status, "{}")
+}
+
 async fn handle_request(
     State(registry): State<Arc<Registry>>,
     Path(resource): Path<String>,
@@ -144,10 +193,7 @@ async fn handle_request(
         })
         .await;
     }
-    let status = if headers
-        .get(header::AUTHORIZATION)
-        .is_none_or(|value| *value != *registry.authorization)
-    {
+    let status = if !registry.is_authorized(&headers) {
         StatusCode::UNAUTHORIZED
     } else if let Some(acceptance) = registry.forward_request(&resource, &form)
         && acceptance.await.is_ok()
@@ -160,6 +206,10 @@ async fn handle_request(
 }
 
 impl Registry {
+    fn is_authorized(&self, headers: &HeaderMap) -> bool {
+        (headers.get(header::AUTHORIZATION)).is_some_and(|value| *value == *self.authorization)
+    }
+
     fn forward_request(
         &self,
         resource: &str,

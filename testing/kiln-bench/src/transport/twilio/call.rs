@@ -8,10 +8,10 @@ use kiln_net::read_clock;
 use kiln_protocol::{Audio, CallId, Timestamp};
 use mio::Token;
 
-use super::api::CallUpdate;
+use super::api::{CallUpdate, OutboundCall};
 use super::network::Network;
 use super::stream::{MediaStream, StreamEvent};
-use super::twiml::{StreamTarget, Verb};
+use super::twiml::{SPOKEN_WORD_DURATION, StreamTarget, Verb};
 use super::webhook::{WebhookRequest, WebhookResponse};
 use crate::transport::{CallKey, Disconnection, TransportEventKind};
 
@@ -33,7 +33,20 @@ struct Stream {
     has_unread_input: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Dialled,
+    Diverted,
+    Admitted,
+}
+
 enum State {
+    /// `text` ends at `deadline`, and the next verb runs `timeout` later. A key meanwhile is posted to `action`.
+    Saying {
+        text: String,
+        action: Option<String>,
+        timeout: Duration,
+    },
     /// The next verb runs at `deadline`.
     Waiting,
     Requesting(Box<WebhookRequest>),
@@ -48,7 +61,9 @@ pub(super) struct Call {
     pub call_sid: String,
     caller_number: String,
     call_id: CallId,
-    is_answered: bool,
+    stage: Stage,
+    /// Present in a callback.
+    status_url: Option<String>,
     state: State,
     deadline: Timestamp,
     /// The gateway of the last webhook.
@@ -65,20 +80,44 @@ impl Call {
         zone: u32,
         network: &mut Network,
     ) -> Self {
-        let mut call = Self {
+        let mut call = Self::new(key, call_sid, caller_number.to_owned(), VOICE_URL);
+        call.post_webhook(Some(zone), network);
+        call
+    }
+
+    pub fn answer(
+        key: CallKey,
+        call_sid: String,
+        request: OutboundCall,
+        network: &mut Network,
+    ) -> Self {
+        let mut call = Self::new(key, call_sid, request.number, &request.url);
+        (call.status_url, call.stage) = (Some(request.status_url), Stage::Diverted);
+        call.post_webhook(None, network);
+        call
+    }
+
+    fn new(key: CallKey, call_sid: String, caller_number: String, url: &str) -> Self {
+        Self {
             key,
             call_sid,
-            caller_number: caller_number.to_owned(),
+            caller_number,
+            status_url: None,
             call_id: CallId::default(),
-            is_answered: false,
-            state: State::Requesting(Box::new(WebhookRequest::new(VOICE_URL, read_clock()))),
+            stage: Stage::Dialled,
+            state: State::Requesting(Box::new(WebhookRequest::new(url, read_clock()))),
             deadline: Timestamp::MAX,
             gateway_index: 0,
             verbs: VecDeque::new(),
             streams: Default::default(),
-        };
-        call.post_webhook(Some(zone), network);
-        call
+        }
+    }
+
+    fn divert_call(&mut self, network: &mut Network) {
+        if std::mem::replace(&mut self.stage, Stage::Diverted) != Stage::Diverted {
+            network.callbacks.register_number(&self.caller_number);
+            network.events.push(self.key, TransportEventKind::Diverted);
+        }
     }
 
     pub fn is_released(&self) -> bool {
@@ -101,6 +140,7 @@ impl Call {
                 request,
                 &self.call_sid,
                 &self.caller_number,
+                self.status_url.is_some(),
             );
         } else {
             network.balancer.report_failure(now, self.gateway_index);
@@ -171,7 +211,27 @@ impl Call {
                     }
                     return;
                 }
+                Verb::Say {
+                    text,
+                    action,
+                    timeout,
+                } => {
+                    if self.stage == Stage::Dialled {
+                        self.divert_call(network);
+                    }
+                    self.deadline =
+                        now + SPOKEN_WORD_DURATION * text.split_whitespace().count() as u32;
+                    self.state = State::Saying {
+                        text,
+                        action,
+                        timeout,
+                    };
+                    return;
+                }
                 Verb::Redirect(url) => {
+                    if url.contains("/twilio/overflow/") {
+                        self.divert_call(network);
+                    }
                     self.state = State::Requesting(Box::new(WebhookRequest::new(&url, now)));
                     return self.post_webhook(None, network);
                 }
@@ -180,7 +240,7 @@ impl Call {
                     return;
                 }
                 Verb::End(cause) => {
-                    if self.is_answered {
+                    if self.stage == Stage::Admitted {
                         network.events.push(
                             self.key,
                             TransportEventKind::AgentDisconnected(cause.clone()),
@@ -288,11 +348,12 @@ impl Call {
                     TransportEventKind::RedundantGatewayAssigned(Some(address)),
                 ),
                 StreamEvent::Started => {
-                    let kind = if std::mem::replace(&mut self.is_answered, true) {
-                        TransportEventKind::LegReplaced
-                    } else {
-                        TransportEventKind::Answered(self.call_id)
-                    };
+                    let kind =
+                        if std::mem::replace(&mut self.stage, Stage::Admitted) == Stage::Admitted {
+                            TransportEventKind::LegReplaced
+                        } else {
+                            TransportEventKind::Answered(self.call_id)
+                        };
                     self.deadline = Timestamp::MAX;
                     network.events.push(self.key, kind);
                     network
@@ -345,6 +406,15 @@ impl Call {
     }
 
     pub fn press_key(&mut self, key: u8, network: &mut Network) {
+        if let State::Saying {
+            action: Some(url), ..
+        } = &self.state
+        {
+            let mut request = WebhookRequest::new(url, read_clock());
+            request.fields.push(("Digits", char::from(key).into()));
+            self.state = State::Requesting(Box::new(request));
+            return self.post_webhook(None, network);
+        }
         if let Some(Err(error)) = self
             .get_writable_stream(PRIMARY_SLOT, network)
             .map(|stream| stream.send_key(key))
@@ -380,8 +450,12 @@ impl Call {
         }
         if now >= self.deadline {
             let error = anyhow!("the gateway timed out");
-            match self.state {
-                State::Waiting => self.run_verbs(network),
+            match &mut self.state {
+                State::Saying { text, timeout, .. } if !text.is_empty() => {
+                    (network.events).push(self.key, TransportEventKind::Said(std::mem::take(text)));
+                    self.deadline = now + *timeout;
+                }
+                State::Waiting | State::Saying { .. } => self.run_verbs(network),
                 State::Requesting(_) => self.handle_request_failure(&error, network),
                 State::Streaming | State::Closing => {
                     self.handle_stream_end(PRIMARY_SLOT, &error, network)
@@ -403,7 +477,7 @@ impl Call {
             return;
         }
         // A caller cannot hang up before the answer, so nothing else would end repeated failures.
-        if matches!(self.state, State::Closing) || !self.is_answered {
+        if matches!(self.state, State::Closing) || self.stage != Stage::Admitted {
             self.release_call(format!("{cause:#}"), network);
         } else {
             (self.state, self.deadline) = (State::Waiting, read_clock() + STREAM_CHANGE_DELAY);
@@ -442,6 +516,9 @@ impl Call {
     fn release_call(&mut self, cause: String, network: &mut Network) {
         (0..STREAM_SLOT_COUNT).for_each(|slot| self.stop_stream(slot, network));
         self.state = State::Released;
+        if let Some(url) = &self.status_url {
+            network.post_call_status(url, &self.caller_number, "completed");
+        }
         network
             .events
             .push(self.key, TransportEventKind::Released(cause));

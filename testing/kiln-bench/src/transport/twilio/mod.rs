@@ -2,6 +2,7 @@
 
 mod api;
 mod call;
+mod callbacks;
 mod network;
 mod stream;
 mod twiml;
@@ -87,6 +88,22 @@ impl Transport for TwilioTransport {
         self.update_call(key, |call, network| call.disconnect(disconnection, network));
     }
 
+    fn poll_ringing_number(&mut self) -> Option<String> {
+        self.network.callbacks.ringing_numbers.pop_front()
+    }
+
+    fn answer_callback(&mut self, key: CallKey, number: &str) -> bool {
+        let Some(request) = self.network.callbacks.ringing_calls.remove(number) else {
+            return false;
+        };
+        let call_sid = create_call_sid(self.transport_index, key);
+        (self.calls).insert(
+            key.0,
+            Call::answer(key, call_sid, request, &mut self.network),
+        );
+        true
+    }
+
     fn poll_event(&mut self) -> Option<TransportEvent> {
         self.network.events.pop()
     }
@@ -127,6 +144,9 @@ impl NetworkTransport for TwilioTransport {
         let now = read_clock();
         if self.network.poller.take_scan(now) {
             self.network.check_gateways(now);
+            for call in self.network.callbacks.poll_unanswered_calls(now) {
+                (self.network).post_call_status(&call.status_url, &call.number, "no-answer");
+            }
             let keys: Vec<_> = self
                 .calls
                 .iter_mut()

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kiln_protocol::Timestamp;
 
+use super::callbacks::Callbacks;
 use super::stream::MediaStream;
 use super::webhook::{TwilioAccount, WebhookClient};
 use crate::transport::GatewayAddress;
@@ -25,6 +26,7 @@ struct Liveness {
 pub(super) struct Network {
     pub poller: Poller,
     pub webhook: WebhookClient,
+    pub callbacks: Callbacks,
     pub balancer: Balancer,
     pub events: EventQueue,
     /// By gateway index.
@@ -34,9 +36,27 @@ pub(super) struct Network {
 }
 
 impl Network {
+    /// Tells the platform how a callback to `number` has ended. The response is ignored.
+    pub fn post_call_status(&mut self, url: &str, number: &str, status: &str) {
+        let now = kiln_net::read_clock();
+        let mut request = super::webhook::WebhookRequest::new(url, now);
+        request.fields.push(("CallStatus", status.to_owned()));
+        let gateway_index = self.balancer.choose_gateway(now, None);
+        let address = self.balancer.get_address(gateway_index);
+        (self.webhook).post_webhook(
+            crate::transport::CallKey(usize::MAX),
+            address,
+            &request,
+            "CA0",
+            number,
+            true,
+        );
+    }
+
     pub fn new(gateways: &[GatewayAddress], account: &TwilioAccount) -> Result<Self> {
         Ok(Self {
             poller: Poller::new()?,
+            callbacks: Callbacks::new(account.api.clone()),
             webhook: WebhookClient::new(account)?,
             balancer: Balancer::new(gateways)?,
             events: EventQueue::default(),

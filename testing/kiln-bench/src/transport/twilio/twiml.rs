@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use roxmltree::Node;
 
-const SPOKEN_WORD_DURATION: Duration = Duration::from_millis(350);
+pub(super) const SPOKEN_WORD_DURATION: Duration = Duration::from_millis(350);
 
 #[derive(Debug)]
 pub(super) enum Verb {
@@ -17,8 +17,13 @@ pub(super) enum Verb {
     /// Stops the one-way stream with this name.
     Stop(String),
     Redirect(String),
-    /// `Pause`, or `Say`, whose speech a simulated caller does not understand.
     Wait(Duration),
+    /// Says `text`, and waits for `timeout`. A key meanwhile is posted to `action`, if there is one.
+    Say {
+        text: String,
+        action: Option<String>,
+        timeout: Duration,
+    },
     /// `Reject`, `Hangup` or `Dial`.
     End(String),
 }
@@ -50,7 +55,22 @@ fn parse_verb(node: Node) -> Result<Verb> {
         "Pause" => Verb::Wait(Duration::from_secs(
             node.attribute("length").unwrap_or("1").parse()?,
         )),
-        "Say" => Verb::Wait(SPOKEN_WORD_DURATION * text.split_whitespace().count() as u32),
+        "Say" => Verb::Say {
+            text: text.to_owned(),
+            action: None,
+            timeout: Duration::ZERO,
+        },
+        "Gather" => Verb::Say {
+            text: (node.first_element_child().and_then(|say| say.text()))
+                .unwrap_or_default()
+                .to_owned(),
+            action: Some(
+                node.attribute("action")
+                    .context("Gather has no action")?
+                    .to_owned(),
+            ),
+            timeout: Duration::from_secs(node.attribute("timeout").unwrap_or("5").parse()?),
+        },
         name @ ("Reject" | "Hangup" | "Dial") => Verb::End(name.to_owned()),
         name => bail!("the TwiML verb {name} is not supported"),
     })

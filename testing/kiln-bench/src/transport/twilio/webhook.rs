@@ -33,6 +33,8 @@ pub struct TwilioAccount {
 /// A webhook, with the connection overrides of its URL's fragment.
 pub(super) struct WebhookRequest {
     path: String,
+    /// Further fields of the form, such as `Digits`.
+    pub fields: Vec<(&'static str, String)>,
     /// Identifies the attempt in progress.
     pub attempt_id: u64,
     remaining_retry_count: u64,
@@ -55,6 +57,7 @@ impl WebhookRequest {
             path: authority_and_path
                 .trim_start_matches(|character| character != '/')
                 .to_owned(),
+            fields: Vec::new(),
             attempt_id: 0,
             remaining_retry_count: get_number("rc=").unwrap_or(1).min(MAX_RETRY_COUNT),
             retry_policy: get_override("rp=").unwrap_or("ct").to_owned(),
@@ -143,18 +146,31 @@ impl WebhookClient {
         request: &WebhookRequest,
         call_sid: &str,
         caller_number: &str,
+        is_callback: bool,
     ) {
         let WebhookRequest {
             ref path,
             attempt_id,
             ..
         } = *request;
-        let form = [
+        let (direction, from, to) = match is_callback {
+            true => ("outbound-api", &self.dialled_number[..], caller_number),
+            false => ("inbound", caller_number, &self.dialled_number[..]),
+        };
+        let mut form = vec![
             ("AccountSid", ACCOUNT_SID),
             ("CallSid", call_sid),
-            ("From", caller_number),
-            ("To", &self.dialled_number),
+            ("Direction", direction),
+            ("From", from),
+            ("To", to),
         ];
+        form.extend(
+            request
+                .fields
+                .iter()
+                .map(|(name, value)| (*name, &value[..])),
+        );
+        form.sort_unstable();
         let url = format!("http://{gateway}{path}");
         // `public_url` includes any prefix of the path.
         let signed_url = match (&self.public_url, path.find("/twilio/")) {

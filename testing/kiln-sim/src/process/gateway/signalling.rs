@@ -148,6 +148,7 @@ impl Signalling {
                     leg,
                     Phase::Answering,
                     CallSource::New {
+                        has_waited: false,
                         dialled_number: None,
                         playout_evidence: match self.is_sip {
                             true => PlayoutEvidence::Reports,

@@ -1,0 +1,32 @@
+# Overflow without a controller
+
+**Problem.** The caller after the last slot got a bare 503, and refused callers redial about nine times. Whatever replaces that must cost the controllers and the models nothing, and work while they are down.
+
+## The caller's audio
+
+| Option | Verdict |
+|---|---|
+| SIP: hand the RTP session from the local call to the admitted one | The receiver's loss and report state would predate the log, on which consent rests, and the carrier would never learn the call's id for SIPREC |
+| **SIP: a new leg and a re-INVITE** | Chosen, in both directions. It is the failover's path, with its pacing. Each call numbers its owners from 0, so the dialog keeps an offset for its CSeq ranges |
+| Twilio: a media stream | A gateway's call for each waiting caller, lost with the gateway |
+| **Twilio: TwiML, with the position in the URL** | Chosen. A webhook waits 4 s in the same queue as SIP callers. Keys count only around the prompt |
+
+## Placing callbacks
+
+| Option | Verdict |
+|---|---|
+| One dispatcher | Every outbound SIP call would land on one gateway |
+| Every gateway races for the head | Up to 88 failed writes for each call |
+| A hash partition with a rate for each gateway | Partitions drift apart, and a disagreement about membership breaks the rate |
+| **One window, derived by all from the archive, and a hash inside it** | Chosen. Claims show the ringing calls and the recent rate. Ages are counted from when a gateway first saw a claim, so no clocks are compared |
+| Admit first, then dial | The slot idles while it rings, and an unanswered attempt logs a call from her number, which stops her deferred payout |
+
+A slot is free while its callback rings and greets, about 10 s of a 180 s call. So 1.5 calls ring for each free slot, and one that finds none waits at the head of the queue.
+
+**Found by the first run.** With room to spare, a callback rang while its confirmation was still playing, which a real line answers with busy. None is due for 10 s.
+
+**Limit.** Each gateway lists all attempts twice a second while callbacks wait. With thousands of unanswered callbacks on S3, that is several pages for each poll. It was measured only on a directory.
+
+## The reserve
+
+A redial reaches any gateway, and a refusal must not cost an archive request. The controllers know every failed call, so they send its number's hash to all gateways. A forged number gains one of the reserve's slots.
