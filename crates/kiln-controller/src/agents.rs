@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kiln_call::{PromptKind, Prompts};
+use kiln_liveness::Budget;
 use kiln_protocol::dialogue::AgentId;
 use kiln_protocol::node::{NodeStatus, Problem};
 use kiln_protocol::record::{Record, record};
@@ -127,7 +128,7 @@ impl Agents {
                 ))
             });
             let mut sample =
-                scheduler.sample_agent(&agent.name, admission.count_connected_controllers(), calls);
+                scheduler.sample_agent(&agent.name, admission.count_controllers(), calls);
             let ringing_calls =
                 (admission.ringing_calls.iter()).filter(|call| call.agent.index == index);
             sample.call_count += ringing_calls.count() as u32;
@@ -137,6 +138,14 @@ impl Agents {
                 admission.compute_share(),
             );
         }
+    }
+
+    /// Lists the named agents whose pools cannot serve their calls.
+    pub fn list_shortages(&self) -> Vec<(CallAgent, Budget)> {
+        (self.agents.iter().zip(0..).skip(1))
+            .map(|(agent, index)| (CallAgent { index }, agent.budget.get_budget()))
+            .filter(|(_, budget)| budget.capacity < u32::MAX)
+            .collect()
     }
 
     /// Returns the bits of the named agents whose calls can be served.

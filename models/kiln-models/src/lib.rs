@@ -3,6 +3,7 @@
 pub mod distribution;
 pub mod profile;
 pub mod script;
+mod slot_limit;
 mod stages;
 
 pub use distribution::{LogNormal, Probability, ScoreTable};

@@ -1,7 +1,11 @@
 //! The budget of a named agent's `reasoning` pool, which limits only that agent's calls.
 
+use std::time::Duration;
+
 use kiln_liveness::{Budget, ESTIMATE_INTERVAL, Resource};
 use kiln_protocol::node::Stage;
+
+use super::shortage::{FULL_UTILIZATION, KEPT_SAFETY_FACTOR, Shortage, compute_safe_load};
 
 /// A call's need until it is measured: a hosted language model's requests take a quarter of the time.
 const INITIAL_SLOTS_PER_CALL: f64 = 0.25;
@@ -10,6 +14,8 @@ const INITIAL_CALL_SECONDS: f64 = 50.0;
 const WINDOW_CALL_SECONDS: f64 = 1000.0;
 /// The standard deviations of the load that stay free. Under a twentieth of the requests then wait for a slot.
 const SAFETY_FACTOR: f64 = 2.0;
+/// Workers wait out an endpoint's rate limit one by one, which is no lasting loss of slots.
+const MIN_SHORTAGE_DURATION: Duration = Duration::from_secs(8);
 
 /// One named agent's pool, and this controller's calls in it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +39,7 @@ pub(crate) struct AgentBudget {
     planned_load: f64,
     /// This controller's share of it.
     own_share: f64,
+    shortage: Shortage,
 }
 
 impl Default for AgentBudget {
@@ -43,6 +50,7 @@ impl Default for AgentBudget {
             call_seconds: INITIAL_CALL_SECONDS,
             planned_load: 0.0,
             own_share: 0.0,
+            shortage: Shortage::default(),
         }
     }
 }
@@ -50,18 +58,23 @@ impl Default for AgentBudget {
 impl AgentBudget {
     /// Call it every [`ESTIMATE_INTERVAL`].
     pub fn record_sample(&mut self, sample: AgentSample, planned_utilization: f64, own_share: f64) {
-        // Square-root staffing: the solution of `load + SAFETY_FACTOR * sqrt(load) = slot_count`.
-        let root = (sample.slot_count + SAFETY_FACTOR.powi(2) / 4.0).sqrt() - SAFETY_FACTOR / 2.0;
-        self.planned_load = root.powi(2).min(planned_utilization * sample.slot_count);
+        self.planned_load = compute_safe_load(sample.slot_count, SAFETY_FACTOR)
+            .min(planned_utilization * sample.slot_count);
         (self.sample, self.own_share) = (sample, own_share);
         if sample.established_count > 0 && sample.slot_count > 0.0 {
             let call_count = f64::from(sample.established_count);
             let call_seconds = call_count * ESTIMATE_INTERVAL.as_secs_f64();
             self.call_seconds = (self.call_seconds + call_seconds).min(WINDOW_CALL_SECONDS);
             let running_count = sample.established_request_count / sample.utilization.max(1.0);
-            self.slots_per_call += (running_count / call_count - self.slots_per_call)
-                * (call_seconds / self.call_seconds).min(1.0);
+            let error = running_count / call_count - self.slots_per_call;
+            // A full pool shows only a lower bound of the need.
+            if error > 0.0 || sample.utilization < FULL_UTILIZATION {
+                self.slots_per_call += error * (call_seconds / self.call_seconds).min(1.0);
+            }
         }
+        let capacity = own_share * compute_safe_load(sample.slot_count, KEPT_SAFETY_FACTOR)
+            / self.slots_per_call;
+        (self.shortage).record_sample(capacity, sample.call_count.into(), sample.utilization);
     }
 
     /// Counts a call that was admitted since the last sample.
@@ -69,10 +82,13 @@ impl AgentBudget {
         self.sample.call_count += 1;
     }
 
-    /// Returns the agent's calls that the whole cluster can serve.
+    /// Returns the agent's calls that the whole cluster admits, and the capacity of this controller.
     pub fn get_budget(&self) -> Budget {
         let limit = (self.planned_load / self.slots_per_call).ceil() as u32;
-        Budget::new(Resource::Pool(Stage::Reasoning), limit)
+        Budget {
+            capacity: self.shortage.get_capacity(MIN_SHORTAGE_DURATION),
+            ..Budget::new(Resource::Pool(Stage::Reasoning), limit)
+        }
     }
 
     /// Returns whether another call fits. A new call's load appears late, and is at first above the mean.

@@ -7,6 +7,7 @@ mod agent_pools;
 mod pools;
 mod reservations;
 mod reserve;
+mod shortage;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +22,7 @@ use kiln_protocol::ingest::ClientReport;
 
 pub(crate) use self::agent_pools::{AgentBudget, AgentSample};
 use self::pools::PoolLimits;
-pub(crate) use self::pools::{PoolSample, PoolSamples};
+pub(crate) use self::pools::{ControllerCounts, PoolSample, PoolSamples};
 pub(crate) use self::reservations::Reservations;
 use crate::settings::AdmissionSettings;
 use kiln_media::Route;
@@ -144,8 +145,14 @@ impl Admission {
         }
     }
 
-    /// Returns how many controllers the workers are connected to.
-    pub fn count_connected_controllers(&self) -> u32 {
+    pub fn count_controllers(&self) -> ControllerCounts {
+        ControllerCounts {
+            connected: self.count_connected_controllers(),
+            rated: self.count_rated_controllers(),
+        }
+    }
+
+    fn count_connected_controllers(&self) -> u32 {
         self.cluster
             .map_or(self.settings.controller_count, |report| {
                 report.controller_count
@@ -261,18 +268,12 @@ impl Admission {
 
     /// Returns the lowest proven capacity, in calls of this controller.
     pub fn find_shortage(&self) -> Option<Budget> {
-        let (own_load, cluster_load) = (self.get_load(), self.compute_cluster_load());
+        let own_load = self.get_load();
         let cpu = Budget {
             capacity: self.cpu.get_capacity(),
             ..Budget::new(Resource::ControllerCpu, own_load.limit)
         };
-        let own_share = f64::from(own_load.call_count) / f64::from(cluster_load.call_count.max(1));
-        let pools = (self.pools.list_budgets(self.settings.planned_utilization))
-            .filter(|budget| budget.capacity < u32::MAX)
-            .map(|budget| Budget {
-                capacity: (own_share * f64::from(budget.capacity)).ceil() as u32,
-                ..budget
-            });
+        let pools = self.pools.list_budgets(self.settings.planned_utilization);
         (pools.chain([cpu]))
             .filter(|budget| (1..self.reservations.count).contains(&budget.capacity))
             .min_by_key(|budget| budget.capacity)

@@ -1,10 +1,13 @@
 //! Estimates the calls that the model pools can serve.
 
+use std::time::Duration;
+
 use kiln_liveness::{Budget, ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT, Resource};
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
 
 use super::Reservations;
+use super::shortage::{FULL_UTILIZATION, KEPT_SAFETY_FACTOR, Shortage, compute_safe_load};
 use crate::settings::AdmissionSettings;
 
 /// An estimate averages this many call-seconds, which keeps its error near 5%, within the limits below.
@@ -12,6 +15,10 @@ const WINDOW_CALL_SECONDS: f64 = 1000.0;
 const MIN_ACTIVE_WINDOW_S: f64 = 3.0;
 const MIN_ESTABLISHED_WINDOW_S: f64 = 10.0;
 const MAX_WINDOW_S: f64 = 60.0;
+/// A shorter shortage is waited out behind fillers.
+const MIN_SHORTAGE_DURATION: Duration = Duration::from_millis(1500);
+/// The share of `tts` work that can wait for a slot without delaying a caller, and so needs no headroom.
+const DEFERRABLE_TTS_SHARE: f64 = 0.5;
 
 /// A worker's loop does so little that a pass is nearly all waiting for a core, and a reply waits in
 /// four stages. This is a mean wait of about 4 ms.
@@ -19,17 +26,26 @@ const MAX_LOOP_UTILIZATION: f64 = 0.275;
 /// Up to this much of it may be due to other causes than calls.
 const MAX_BASELINE_UTILIZATION: f64 = 0.2;
 
+/// The controllers among which the workers are divided.
+#[derive(Clone, Copy)]
+pub(crate) struct ControllerCounts {
+    /// Those that the clients reach.
+    pub connected: u32,
+    /// Also those that are down.
+    pub rated: u32,
+}
+
 /// One worker pool, and one controller's requests in it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PoolSample {
-    /// The slots of the whole cluster. For `tool`, the external system's concurrency limit.
+    /// The slots of the whole cluster.
     pub slot_count: f64,
     /// This controller's requests that are on a worker, not counting hedges.
     pub request_count: f64,
     /// Those of its established calls.
     pub established_request_count: f64,
-    /// The further requests of callers who have left. They share the slots, but new calls bring no more of them.
-    pub detached_request_count: f64,
+    /// The recent requests of all controllers for each slot.
+    pub utilization: f64,
     /// The mean over the workers.
     pub loop_utilization: f64,
 }
@@ -44,6 +60,7 @@ struct Demand {
     per_established_call: f64,
     /// For all calls past their greeting, which shows a pool that opening turns have filled.
     per_active_call: f64,
+    shortage: Shortage,
 }
 
 pub(super) struct PoolLimits {
@@ -76,6 +93,7 @@ impl PoolLimits {
                     Stage::Tool => 0.0,
                 },
                 per_active_call: 0.0,
+                shortage: Shortage::default(),
             }),
             event_loops: LimitEstimator::default(),
             baseline_utilization: 0.0,
@@ -84,16 +102,17 @@ impl PoolLimits {
 
     /// Records the requests of `calls`, which are `own_share` of the cluster's.
     pub fn record_samples(&mut self, samples: &PoolSamples, calls: &Reservations, own_share: f64) {
-        for (demand, sample) in self.demands.iter_mut().zip(samples) {
+        for ((demand, sample), stage) in self.demands.iter_mut().zip(samples).zip(Stage::ALL) {
             demand.slot_count = sample.slot_count;
             if sample.slot_count > 0.0 {
-                let running_share = (own_share * sample.slot_count
-                    / (sample.request_count + sample.detached_request_count))
-                    .min(1.0);
+                let running_share = (own_share * sample.slot_count / sample.request_count).min(1.0);
                 let running_count = running_share * sample.established_request_count;
+                // A full pool shows only a lower bound of the need.
+                let min_need =
+                    demand.per_established_call * f64::from(sample.utilization >= FULL_UTILIZATION);
                 update_average(
                     &mut demand.per_established_call,
-                    running_count,
+                    running_count.max(min_need * calls.established_count),
                     calls.established_count,
                     MIN_ESTABLISHED_WINDOW_S,
                 );
@@ -106,6 +125,15 @@ impl PoolLimits {
                     MIN_ACTIVE_WINDOW_S,
                 );
             }
+            let usable_load = match stage {
+                Stage::Tts => sample.slot_count,
+                _ => compute_safe_load(sample.slot_count, KEPT_SAFETY_FACTOR),
+            };
+            demand.shortage.record_sample(
+                own_share * usable_load / demand.per_established_call,
+                calls.count.into(),
+                sample.utilization,
+            );
         }
         let utilization = samples
             .iter()
@@ -131,6 +159,7 @@ impl PoolLimits {
     }
 
     /// Lists limits on the cluster's calls. Each allows one call, whose requests can raise it again.
+    /// A capacity is of this controller's calls.
     pub fn list_budgets(&self, planned_utilization: f64) -> impl Iterator<Item = Budget> {
         // Without a worker the controller is not ready, and nothing is known about the demand.
         let demands = Stage::ALL
@@ -140,10 +169,16 @@ impl PoolLimits {
             // An agent goes on without a tool that is slow or fails.
             .filter(|(stage, _)| *stage != Stage::Tool);
         demands.map(move |(stage, demand)| {
+            let deferrable_share = DEFERRABLE_TTS_SHARE * f64::from(stage == Stage::Tts);
+            let utilization =
+                planned_utilization + deferrable_share * (1.0 - planned_utilization).max(0.0);
             let slots_per_call =
-                (demand.per_established_call / planned_utilization).max(demand.per_active_call);
+                (demand.per_established_call / utilization).max(demand.per_active_call);
             let limit = (demand.slot_count / slots_per_call).ceil() as u32;
-            Budget::new(Resource::Pool(stage), limit)
+            Budget {
+                capacity: demand.shortage.get_capacity(MIN_SHORTAGE_DURATION),
+                ..Budget::new(Resource::Pool(stage), limit)
+            }
         })
     }
 }

@@ -13,8 +13,6 @@ struct Fixture {
     now: Timestamp,
     /// The pool, its slots and the slots that one call needs.
     pool: (Stage, f64, f64),
-    /// Each controller's further requests, of which a fifth belong to calls in progress.
-    backlog_count: f64,
     /// The calls that fill each controller's event loop.
     loop_capacities: [f64; 3],
     worker_loop_capacity: f64,
@@ -40,7 +38,6 @@ impl Fixture {
                 .collect(),
             now,
             pool: (Stage::Tts, 1e6, 0.16),
-            backlog_count: 0.0,
             loop_capacities: [1e6; 3],
             worker_loop_capacity: 1e6,
             worker_baseline_utilization: 0.0,
@@ -66,11 +63,9 @@ impl Fixture {
         let mut samples = PoolSamples::default();
         samples[stage as usize] = PoolSample {
             slot_count,
-            request_count: admission.reservations.active_count * slots_per_call
-                + 0.2 * self.backlog_count,
-            detached_request_count: 0.8 * self.backlog_count,
-            established_request_count: admission.reservations.established_count * slots_per_call
-                + 0.2 * self.backlog_count,
+            utilization: active_count * slots_per_call / slot_count,
+            request_count: admission.reservations.active_count * slots_per_call,
+            established_request_count: admission.reservations.established_count * slots_per_call,
             loop_utilization: (self.worker_baseline_utilization
                 + active_count / self.worker_loop_capacity)
                 .min(1.0),
@@ -207,14 +202,32 @@ fn failover_does_not_push_the_cluster_over_its_rating() {
 fn pool_limit_starts_from_the_plan_and_follows_the_measured_demand() {
     let mut fixture = Fixture::new(RATED_COUNT);
     fixture.pool = (Stage::Tts, 100.0, 0.08);
-    fixture.assert_calls(19, 532..=534, Refusal::Utilization);
-    fixture.assert_calls(90, 1050..=1065, Refusal::Utilization);
+    fixture.assert_calls(19, 579..=581, Refusal::Utilization);
+    fixture.assert_calls(90, 1143..=1159, Refusal::Utilization);
     fixture.pool.2 = 0.32;
     fixture.offer_calls(30);
     fixture.end_calls_above(200);
     fixture.offer_calls(60);
     fixture.end_calls_above(200);
-    fixture.assert_calls(60, 260..=320, Refusal::Utilization);
+    fixture.assert_calls(60, 283..=348, Refusal::Utilization);
+}
+
+#[test]
+fn pool_that_loses_slots_has_the_capacity_of_the_earlier_need() {
+    for (slot_count, expected_capacities) in [(120.0, Some(245..=255)), (330.0, None)] {
+        let mut fixture = Fixture::new(RATED_COUNT);
+        fixture.pool.1 = 600.0;
+        fixture.assert_calls(60, 3030..=3032, Refusal::Capacity);
+        fixture.pool.1 = slot_count;
+        fixture.offer_calls(1);
+        assert_eq!(fixture.controllers[0].find_shortage(), None);
+        fixture.offer_calls(20);
+        let capacity = (fixture.controllers[0].find_shortage()).map(|budget| budget.capacity);
+        match expected_capacities {
+            Some(range) => assert!(range.contains(&capacity.unwrap()), "{capacity:?}"),
+            None => assert_eq!(capacity, None),
+        }
+    }
 }
 
 #[test]
@@ -276,16 +289,5 @@ fn load_of_idle_workers_lowers_neither_the_limit_nor_the_answer_rate() {
         fixture.worker_baseline_utilization = later_utilization;
         fixture.assert_calls(10, 1250..=1350, Refusal::Rate);
         fixture.assert_calls(15, 3030..=3032, Refusal::Capacity);
-    }
-}
-
-#[test]
-fn backlog_of_payouts_after_an_outage_refuses_no_call() {
-    let mut fixture = Fixture::new(RATED_COUNT);
-    fixture.pool = (Stage::Tool, 300.0, 0.02);
-    fixture.offer_calls(60);
-    for second in (0..20).rev() {
-        fixture.backlog_count = 50.0 * f64::from(second);
-        fixture.assert_calls(1, 3030..=3032, Refusal::Capacity);
     }
 }

@@ -63,7 +63,7 @@ impl Controller {
             self.clients.update_token_masking();
             let samples = self
                 .scheduler
-                .sample_pools(self.admission.count_connected_controllers(), |index| {
+                .sample_pools(self.admission.count_controllers(), |index| {
                     self.admission.reservations.is_established(index, now)
                 });
             self.admission.record_pool_samples(&samples, now);

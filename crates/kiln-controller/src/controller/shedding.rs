@@ -85,7 +85,7 @@ pub(super) struct Shedding {
 impl Controller {
     /// Sheds the calls above `budget.capacity`, as [`Self::handle_timeout`] does for its own budgets.
     pub fn shed_excess_calls(&mut self, budget: Budget) {
-        self.shed_calls(budget.resource, budget.capacity, None);
+        self.shed_calls(budget.resource, budget.capacity, |_| true);
     }
 
     /// Sets whether the driver holds clients' messages that it had no time for. Peers are then told
@@ -104,10 +104,17 @@ impl Controller {
             self.update_priorities();
         }
         for (log_group, capacity) in Vec::from_iter(self.writer.list_capacities()) {
-            self.shed_calls(Resource::Log, capacity, Some(log_group));
+            self.shed_calls(Resource::Log, capacity, |hosted| {
+                hosted.call_id.log_group() == log_group
+            });
         }
         if let Some(budget) = self.admission.find_shortage() {
             self.shed_excess_calls(budget);
+        }
+        for (agent, budget) in self.agents.list_shortages() {
+            self.shed_calls(budget.resource, budget.capacity, |hosted| {
+                hosted.agent == agent
+            });
         }
         self.request_backlogs();
     }
@@ -127,11 +134,15 @@ impl Controller {
         }
     }
 
-    /// Sheds the newest calls, of `log_group` or of all, if there are more than `capacity`.
-    fn shed_calls(&mut self, resource: Resource, capacity: u32, log_group: Option<u16>) {
+    /// Sheds the newest of the calls for which `uses_resource` holds, if there are more than `capacity`.
+    fn shed_calls(
+        &mut self,
+        resource: Resource,
+        capacity: u32,
+        uses_resource: impl Fn(&HostedCall) -> bool,
+    ) {
         let mut indexes = self.calls.find_indexes(|hosted| {
-            self.admission.reservations.has_slot(hosted.handle.index())
-                && log_group.is_none_or(|log_group| hosted.call_id.log_group() == log_group)
+            self.admission.reservations.has_slot(hosted.handle.index()) && uses_resource(hosted)
         });
         // A resource that serves nobody is down, and shedding would help no call.
         if capacity == 0 || indexes.len() <= capacity as usize {

@@ -8,7 +8,7 @@ use super::Scheduler;
 use super::job::Job;
 use super::pool::Pool;
 use super::worker::Worker;
-use crate::admission::AgentSample;
+use crate::admission::{AgentSample, ControllerCounts};
 use crate::error::ProtocolError;
 
 /// Bounds the pools and the metrics that peers can cause.
@@ -88,14 +88,14 @@ impl Scheduler {
     pub fn sample_agent(
         &self,
         name: &str,
-        controller_count: u32,
+        controller_counts: ControllerCounts,
         calls: impl Iterator<Item = (usize, bool)>,
     ) -> AgentSample {
         let mut sample = AgentSample::default();
         if let Some(pool) = (self.pools.iter())
             .find(|pool| pool.stage == Stage::Reasoning && pool.agent_name.as_deref() == Some(name))
         {
-            sample.slot_count = pool.estimate_cluster_slots(controller_count);
+            sample.slot_count = pool.estimate_cluster_slots(controller_counts);
             sample.utilization = pool.recent_utilization;
         }
         for (call_index, is_established) in calls {

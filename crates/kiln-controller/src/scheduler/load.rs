@@ -7,29 +7,32 @@ use kiln_protocol::node::{NodeStatus, Stage, WorkerLoad};
 use super::Scheduler;
 use super::pool::Pool;
 use super::worker::Health;
-use crate::admission::{PoolSample, PoolSamples};
+use crate::admission::{ControllerCounts, PoolSample, PoolSamples};
 
 /// Utilization range over which the confidence needed to speculate rises from 0 to 1.
 const SPECULATION_RAMP: f64 = 0.15;
 const TTS_SATURATED_UTILIZATION: f64 = 1.02;
 
 impl Pool {
-    fn iter_available_loads(&self) -> impl Iterator<Item = &WorkerLoad> {
+    fn iter_serving_loads(&self) -> impl Iterator<Item = &WorkerLoad> {
         let workers = self.workers.iter().map(|(_, worker)| worker);
         workers
-            .filter(|worker| worker.is_available())
+            .filter(|worker| worker.is_serving())
             .map(|worker| &worker.load)
     }
 
     /// A worker that dials a subset of the controllers stands for those that dial the others.
-    pub(super) fn estimate_cluster_slots(&self, controller_count: u32) -> f64 {
+    pub(super) fn estimate_cluster_slots(&self, controller_counts: ControllerCounts) -> f64 {
         let count_slots = |load: &WorkerLoad| {
-            let weight =
-                f64::from(controller_count) / f64::from(load.controller_count.max(ZONE_COUNT));
+            let weight = match load.controller_count {
+                // It has one controller in each zone, so the loss of another zone changes nothing.
+                ..=ZONE_COUNT => f64::from(controller_counts.rated) / f64::from(ZONE_COUNT),
+                count => f64::from(controller_counts.connected) / f64::from(count),
+            };
             let slot_count = (load.external_slot_count.unwrap_or(u32::MAX)).min(load.slot_count);
             weight.max(1.0) * f64::from(slot_count)
         };
-        self.iter_available_loads().map(count_slots).sum()
+        self.iter_serving_loads().map(count_slots).sum()
     }
 }
 
@@ -48,15 +51,16 @@ impl Scheduler {
     /// Samples each pool. `is_established` takes a call index, and returns `None` once its caller has left.
     pub fn sample_pools(
         &self,
-        controller_count: u32,
+        controller_counts: ControllerCounts,
         is_established: impl Fn(usize) -> Option<bool>,
     ) -> PoolSamples {
         let mut samples = Stage::ALL.map(|stage| {
             let pool = &self.pools[stage as usize];
-            let loop_utilizations = (pool.iter_available_loads())
+            let loop_utilizations = (pool.iter_serving_loads())
                 .map(|load| f64::from(load.loop_utilization().clamp(0.0, 1.0)));
             PoolSample {
-                slot_count: pool.estimate_cluster_slots(controller_count),
+                slot_count: pool.estimate_cluster_slots(controller_counts),
+                utilization: pool.recent_utilization,
                 loop_utilization: loop_utilizations.sum::<f64>()
                     / pool.get_available_count().max(1) as f64,
                 ..Default::default()
@@ -69,8 +73,6 @@ impl Scheduler {
             if let Some(is_established) = is_established(job.call_index) {
                 sample.request_count += 1.0;
                 sample.established_request_count += f64::from(is_established);
-            } else {
-                sample.detached_request_count += 1.0;
             }
         }
         samples

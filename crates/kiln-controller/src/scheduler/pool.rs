@@ -287,7 +287,7 @@ impl Pool {
         for (_, worker) in self
             .workers
             .iter()
-            .filter(|(_, worker)| worker.is_available())
+            .filter(|(_, worker)| worker.is_serving())
         {
             request_count += f64::from(worker.in_flight_count) + f64::from(worker.foreign_count);
             slot_count += f64::from(worker.load.slot_count);

@@ -91,6 +91,11 @@ impl Worker {
         self.health != Health::Down && !self.load.is_draining && self.load.slot_count > 0
     }
 
+    /// Returns whether the worker's slots count. Those of a silent one do not, even before it is `Down`.
+    pub fn is_serving(&self) -> bool {
+        self.is_available() && !(self.is_overdue && self.is_silent)
+    }
+
     /// Returns this controller's share of the slots.
     pub fn count_own_slots(&self) -> f64 {
         f64::from(self.load.slot_count) / f64::from(self.load.controller_count.max(1))

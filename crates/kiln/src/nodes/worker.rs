@@ -24,6 +24,9 @@ pub(crate) struct Arguments {
     /// asr, turn_detector, reasoning, tts or tool
     #[arg(long)]
     stage: Stage,
+    /// For fault tests: a file with a limit on a simulated model's slots
+    #[arg(long, hide = true)]
+    slot_limit_file: Option<std::path::PathBuf>,
     #[command(flatten)]
     node: NodeArguments,
 }
@@ -157,7 +160,8 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
             Arc::new(Profile::load(config.get_profile_path().as_deref())?),
             Arc::new(agent),
             context.derive_seed(),
-        );
+        )
+        .with_slot_limit(arguments.slot_limit_file.clone());
         serve_model(&context, settings, node, model)?;
     }
     agents::join_workers(agent_threads)

@@ -8,6 +8,7 @@ mod tts;
 mod turn_detector;
 mod utterance;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,11 +23,13 @@ use self::latency::LatencySampler;
 use self::schedule::{Schedule, ScheduledStep, Step};
 use crate::Profile;
 use crate::script::ScriptEncoder;
+use crate::slot_limit::SlotLimit;
 
 /// One worker's simulated `asr`, `turn_detector`, `reasoning` or `tts` model.
 pub struct SimulatedModel {
     stage: Stage,
     slot_count: u32,
+    slot_limit: Option<SlotLimit>,
     profile: Arc<Profile>,
     dialogue: Arc<dyn Dialogue>,
     latency: LatencySampler,
@@ -95,12 +98,22 @@ impl SimulatedModel {
         Self {
             stage,
             slot_count: slot_count.get(),
+            slot_limit: None,
             latency: LatencySampler::new(profile.common.clone(), seed),
             profile,
             dialogue,
             schedule: Schedule::default(),
             encoder: ScriptEncoder::new(seed),
             streams: FxHashMap::default(),
+        }
+    }
+
+    /// Limits the slots to the number in the file at `path`, while that exists.
+    #[must_use]
+    pub fn with_slot_limit(self, path: Option<PathBuf>) -> Self {
+        Self {
+            slot_limit: path.map(SlotLimit::new),
+            ..self
         }
     }
 }
@@ -111,7 +124,8 @@ impl Model for SimulatedModel {
     }
 
     fn slot_count(&self) -> u32 {
-        self.slot_count
+        let limit = self.slot_limit.as_ref().and_then(|limit| limit.slot_count);
+        self.slot_count.min(limit.unwrap_or(u32::MAX))
     }
 
     fn start_job(&mut self, now: Timestamp, job_id: JobId, request: Request) {
@@ -179,6 +193,9 @@ impl Model for SimulatedModel {
     }
 
     fn poll_event(&mut self, now: Timestamp) -> Option<JobEvent> {
+        if let Some(limit) = &mut self.slot_limit {
+            limit.refresh(now);
+        }
         let ScheduledStep {
             due_at,
             job_id,

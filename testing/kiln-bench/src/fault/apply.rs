@@ -10,6 +10,7 @@ use rustix::process::Signal;
 
 use super::cluster::{TestCluster, get_sync_delay_path};
 use super::disk::{copy_disk, disconnect_archive, read_journal_bytes};
+use super::pools::{limit_slots, measure_slots};
 use super::proxy::{CARRIER_NAME, Rule};
 use super::starvation::starve_nodes;
 use super::table::{Fault, FaultAction, FaultRole, FaultScope};
@@ -37,7 +38,21 @@ pub(crate) fn run_fault(
         + USAGE_DURATION * u32::from(fault.capacity_share.is_some());
     sleep_until(run_start + offset.saturating_sub(lead));
 
-    let targets = select_targets(cluster, fault)?;
+    let mut targets = select_targets(cluster, fault)?;
+    let mut slot_count = 0;
+    if let Some(share) = fault.capacity_share.filter(|_| fault.cuts_pool()) {
+        let worker_slot_count;
+        (slot_count, worker_slot_count) =
+            measure_slots(&cluster.local.cluster, &targets, share, run_start + offset)?;
+        targets.sort_by_key(|node| (node.index_in_zone, node.zone));
+        if fault.action == FaultAction::Pause {
+            targets.drain(
+                ..targets
+                    .len()
+                    .min(slot_count.div_ceil(worker_slot_count) as usize),
+            );
+        }
+    }
     let list_names = |is_included: fn(Role) -> bool| -> Vec<String> {
         let nodes = targets.iter().filter(|node| is_included(node.kind.role()));
         nodes.map(|node| node.name.clone()).collect()
@@ -50,7 +65,7 @@ pub(crate) fn run_fault(
         }
         sleep_until(run_start + offset);
     }
-    let capacities = match fault.capacity_share {
+    let capacities = match fault.capacity_share.filter(|_| !fault.cuts_pool()) {
         Some(share) => measure_capacities(cluster, fault, &names, share, run_start + offset)?,
         None => BTreeMap::new(),
     };
@@ -143,6 +158,7 @@ pub(crate) fn run_fault(
                 std::fs::write(get_sync_delay_path(config, name), "0")?;
             }
         }
+        FaultAction::LimitSlots => limit_slots(config, &targets, slot_count, wait_for_end)?,
         FaultAction::Starve => {
             let core_count = (!capacities.is_empty()).then(|| capacities.values().sum());
             starve_nodes(cluster, fault, &names, core_count, end)?
@@ -202,6 +218,6 @@ fn select_targets(cluster: &TestCluster, fault: &Fault) -> Result<Vec<NodeSpec>>
     Ok(nodes)
 }
 
-fn sleep_until(deadline: Instant) {
+pub(super) fn sleep_until(deadline: Instant) {
     std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
 }

@@ -9,6 +9,7 @@ use kiln_protocol::node::Stage;
 
 use super::cores::{CoreAssignment, CorePlan};
 use super::disk::MemoryDisk;
+use super::pools::get_slot_limit_path;
 use super::proxy::Proxy;
 use super::table::{Fault, FaultAction};
 use crate::Workload;
@@ -70,6 +71,12 @@ impl TestCluster {
                         server.get_listen_address(Port::Main),
                     )?;
                     extra_arguments.push(format!("--set=claims.url=http://{address}"));
+                }
+                if matches!(node.kind, NodeKind::Worker { .. })
+                    && has_action(FaultAction::LimitSlots)
+                {
+                    let path = get_slot_limit_path(config, name);
+                    extra_arguments.push(format!("--slot-limit-file={}", path.display()));
                 }
                 let is_replica = matches!(node.kind, NodeKind::Log { .. });
                 if is_replica

@@ -4,6 +4,7 @@ mod apply;
 mod cluster;
 mod cores;
 mod disk;
+mod pools;
 mod proxy;
 mod random_pauses;
 mod starvation;

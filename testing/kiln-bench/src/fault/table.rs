@@ -47,6 +47,7 @@ pub enum FaultAction {
     Slow,
     Starve,
     ThrottleDisk,
+    LimitSlots,
     Disconnect,
 }
 
@@ -136,6 +137,7 @@ impl Fault {
         );
         let is_starvation = self.action == FaultAction::Starve;
         let is_throttling = self.action == FaultAction::ThrottleDisk;
+        let needs_capacity_share = is_throttling || self.action == FaultAction::LimitSlots;
         let is_valid_time = |seconds: f64| (0.0..1e7).contains(&seconds);
         let changes_disk = matches!(
             self.action,
@@ -211,9 +213,24 @@ impl Fault {
                 "`starve` needs exactly one of `busy_loops`, `cpu_share` and `capacity_share`; no other action takes the first two",
             ),
             (
-                is_starvation || self.capacity_share.is_some() == is_throttling,
+                is_starvation
+                    || self.action == FaultAction::Pause
+                    || self.capacity_share.is_some() == needs_capacity_share,
                 "capacity_share",
-                "is required for the action `throttle_disk`, and allowed only for it and `starve`",
+                "is required for the actions `throttle_disk` and `limit_slots`, and allowed only for them, `starve` and `pause`",
+            ),
+            (
+                !self.cuts_pool()
+                    || self.scope == Some(FaultScope::Cluster)
+                        && matches!(
+                            self.role,
+                            FaultRole::Asr
+                                | FaultRole::TurnDetector
+                                | FaultRole::Reasoning
+                                | FaultRole::Tts
+                        ),
+                "role",
+                "`limit_slots`, and `pause` with a `capacity_share`, need a model stage and the scope `cluster`",
             ),
             (
                 (self.capacity_share)
@@ -257,6 +274,12 @@ impl Fault {
     /// Returns whether the fault declares a capacity below the admitted load, so that calls may be shed.
     pub(crate) fn is_shortage(&self) -> bool {
         self.capacity_share.is_some_and(|share| share < 1.0)
+    }
+
+    /// Returns whether `capacity_share` is of a model pool's busy slots.
+    pub(super) fn cuts_pool(&self) -> bool {
+        self.capacity_share.is_some()
+            && matches!(self.action, FaultAction::Pause | FaultAction::LimitSlots)
     }
 
     /// Returns whether the traffic between nodes must pass through the proxy.

@@ -15,6 +15,7 @@ use crate::fault::{Fault, FaultAction, FaultScope};
 pub(crate) fn check_host_fault(fault: &Fault) -> Result<()> {
     ensure!(
         matches!(fault.action, FaultAction::Pause | FaultAction::Kill)
+            && fault.capacity_share.is_none()
             && !matches!(fault.scope, Some(FaultScope::Process | FaultScope::Machine)),
         "hosts apply only `pause` and `kill`, to a zone or the cluster; apply other faults yourself and declare them with --fault-window"
     );

@@ -328,7 +328,13 @@ fn queued_background_requests_count_against_neither_the_worker_nor_admission() {
     );
     // Nor does the request of a caller who has left.
     for (is_established, expected) in [(Some(true), 1.0), (None, 0.0)] {
-        let samples = fixture.scheduler.sample_pools(3, |_| is_established);
+        let samples = fixture.scheduler.sample_pools(
+            crate::admission::ControllerCounts {
+                connected: 3,
+                rated: 3,
+            },
+            |_| is_established,
+        );
         assert_eq!(samples[Stage::Tool as usize].request_count, expected);
     }
 }

@@ -1,0 +1,34 @@
+# Limits and fallback for model servers
+
+## Problem
+
+A language model that answered 429 for 5 s cost two thirds of the calls their retries, while more calls were admitted. An agent had one endpoint, and no limit.
+
+## Options
+
+| Where the limit lives | Verdict |
+|---|---|
+| In the controllers, by endpoint | They would need each adapter's endpoints in the protocol, and a second queue beside the pool's |
+| A shared counter | A round trip for each request, and a new dependency |
+| **In each worker's `slot_count`** | Chosen. The queue, its priorities, hedging and admission already follow the slots, and the protocol is unchanged |
+
+A fixed part for each worker strands slots. So a limit goes to few workers, eight slots each or three workers.
+
+A failed endpoint is probed with a request of its own. A trial with a caller's request would need the endpoint to look healthy, and so admit calls.
+
+## Measurements
+
+A mock server with 12 slots and a first token after 400 ms, and 120 callers who redial every 2 s. One run of 90 s each, beside other runs on three cores.
+
+| | Calls | 429s | p50, p90 ms |
+|---|---|---|---|
+| Unloaded | 16 | 0 | 812, 991 |
+| `max_concurrency = 12`, 1.5 standard deviations free | 62 | 0 | 819, 1,111 |
+| The same, 2 standard deviations | 57 | 0 | 828, 1,123 |
+| No `max_concurrency` | 102 | 218 | 1,439, 2,830 |
+| The same, with `Retry-After: 1` | 98 | 204 | 2,596, 3,375 |
+
+No turn went unanswered. The goal was a p90 within 10% of the unloaded one, and it is 13% above.
+
+**An unknown limit is found too late.** Calls are admitted before their load appears, and an excess of under a half is not shed.
+They stay slow until enough have ended, so a server with a limit needs `max_concurrency`.
