@@ -24,9 +24,9 @@ On loopback, with 1,200 SIP calls and nine controllers, a frame cost a controlle
 | Calls left a late controller, or one with late audio, regardless of room | Each move made its target late | They move only into spare budget, and only while most controllers have some |
 | A stalled call or takeover left as a trial, and each quick one let four follow | The second takeover fenced the first | Deleted |
 | A failover went to the nodes that were healthy or stable at that instant | On noisy hosts, a few nodes took everything | It goes to every node that is heard |
-| Its weight was the headroom alone | Near the limit, or beside a default limit of 10,000, one node took everything | Weights have a floor and a cap |
+| Its weight was the headroom alone | Near the limit, or beside a default limit of 10,000, one node took everything | Weights have a floor, and limits a cap |
 | A gateway whose controllers were all late reported itself as slow | Its calls moved to other gateways | An overloaded controller's lateness does not count |
-| Calls were rebalanced at a difference of 0.2 | Noise in the limits moved 8,165 calls, and a returning zone would get a third of all | Only a lasting excess moves |
+| Calls were rebalanced at a difference of 0.2 | Noise in the limits moved 8,165 calls, and a returning zone would get a third of all | Only a lasting excess moves, or 2% a second of a nearly full controller |
 | A second report of an orphan went to another controller | Two adoptions competed | A controller gets two reports |
 
 These were found by reading the code beside that run's counters, and their gains were not measured apart.
@@ -36,6 +36,35 @@ and two stalled gateways of 88 doubled it.
 
 **A wrong guess.** A probe was to defer an orphan's reports for 400 ms. But the first replica's report causes a probe that fails until the second
 replica's timeout, so new legs took 1.15 s. A replica now reports 30 ms after its timeout.
+
+## What the next runs showed
+
+At full size, 14,076 takeovers followed the loss of the zone, one for each call that needed one, and 38 calls were dropped.
+
+| Finding | Cause | Change |
+|---|---|---|
+| The fullest gateway had 1.44 times the mean | Limits were 360 to 1,900 before the fault and mostly 800 to 1,300 after it. A cap of 1.5 times the median weight let that noise through | A limit counts up to the median, or twice the node's calls. That run's figures then give about 1.2 (counted) |
+| After the zone's return, survivors stayed 65-100% busy beside idle controllers | A move needed an excess, and half of the others to have room | The gradual rule, which needs neither |
+| 900 calls on controllers with about 60% of the CPU that they needed caused 2,620 takeovers | A pass took longer than the timeout, so saturation looked like silence or like a lost quorum | Heartbeats inside a long pass, and no such move from a saturated controller: 319 takeovers, one for each orphan. Drops fell only from 527 to 357, because the CPU is still missing (one run each) |
+| A SIP call's invitation waited for a record that only a redirect needs, and for a resume from a silent gateway | | Both waits are gone. Not measured apart |
+
+`silent-zone-loss` with 600 calls on six shared cores, while other programs kept the machine 90-100% busy. No run dropped a call or had a violation.
+Seed 9302 had a late generator.
+
+| | Goal | SIP, seeds 9301, 9302, 9303 | Twilio, the same | SIP, two zones in turn | SIP, a partition | SIP with copies, 400 calls |
+|---|---|---|---|---|---|---|
+| New leg at p99, ms | 1,000, and 1,850 on Twilio | 865, 915, 737 | 1,662, 1,824, 1,568 | 730 | 798 | 682 |
+| Dead air at p50, s | 1, and 1.85 | **1.28, 1.42, 1.29** | 1.67, 1.73, 1.62 | **1.62** | **1.2** | **1.16** |
+| Dead air at p99, s | 3, and 3.85 | **4.1, 4.2, 4.1** | **4.1, 4.1, 4.1** | **4.1** | **4.3** | 2.9 |
+| p90 in the fault, ms | 1,000 | **1,295, 1,235, 1,010** | **1,926, 1,836, 1,168** | **1,314** | **1,016** | **1,177** |
+
+### What stands in the way
+
+- **Dead air at p50.** The new leg has audio after 0.7 s, and the interrupted reply is then synthesized again by a pool that has lost a third of its slots.
+  A filler starts after 400 ms. An earlier one would meet the figure, but delay the reply itself.
+- **Dead air at p99 is the protected pause.** If the gap takes a turn's last words, the transcript may end in "the" or inside a number, after which the agent must wait 4.1 s.
+  Only a copy of the audio avoids that.
+- **A controller whose zone can send but not receive** is noticed after about 0.9 s (counted), because a replica first waits for two unanswered heartbeats.
 
 ## The lease
 

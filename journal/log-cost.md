@@ -75,7 +75,7 @@ lost zone's calls at once. `log_benchmark --calls 1200 --groups 1 --writers 3 --
 | Takeover p50, p99 | 684, 721 ms | 221, 401 ms |
 | The other calls' acknowledgements, p99 | 651 ms | 93 ms |
 
-The cost is still linear in age: 830 such calls would take a controller about 3 s. Three fifths of the bytes are superseded agent states. A snapshot of the call would remove that.
+The cost was still linear in age: 830 such calls would take a controller about 3 s. Three fifths of the bytes are superseded agent states. [A snapshot](takeover-snapshots.md) has since removed that.
 
 ## Memory after a restart
 At 1,500 calls a replica had 250 MiB, and 450 to 500 for good once it had restarted.
