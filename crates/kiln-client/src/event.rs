@@ -166,6 +166,10 @@ pub struct ClientMetrics {
     pub dropped_frame_count: u64,
     /// Times that the fence or the lease held a frame that was due.
     pub hold_count: u64,
+    /// Those of `hold_count` that began without a lease.
+    pub lease_hold_count: u64,
+    /// Those of `hold_count` that began with a lease, and with a sound that the controller had yet to judge.
+    pub sound_hold_count: u64,
     /// Requests to resend audio.
     pub rewind_count: u64,
 }
@@ -179,6 +183,8 @@ impl ClientMetrics {
             ("agent_frames_played", self.played_frame_count),
             ("agent_frames_dropped", self.dropped_frame_count),
             ("playout_holds", self.hold_count),
+            ("playout_lease_holds", self.lease_hold_count),
+            ("playout_sound_holds", self.sound_hold_count),
             ("rewinds", self.rewind_count),
         ];
         status

@@ -66,6 +66,10 @@ impl Fence {
         }
     }
 
+    pub(crate) fn has_unjudged_sound(&self) -> bool {
+        self.continuation_flagged_at >= self.stamp
+    }
+
     /// Returns whether a frame may play at `now`, with the caller's input read up to `input_read_at`.
     #[inline]
     pub(crate) fn allows_frame(

@@ -189,8 +189,13 @@ impl<Id: Copy + Eq> Client<Id> {
             });
         }
         let clock = self.monitor.read_clock(now);
-        self.metrics.hold_count += u64::from(call.held_since.is_none());
-        call.held_since.get_or_insert(clock);
+        if call.held_since.is_none() {
+            call.held_since = Some(clock);
+            self.metrics.hold_count += 1;
+            self.metrics.lease_hold_count += u64::from(!has_lease);
+            self.metrics.sound_hold_count +=
+                u64::from(has_lease && call.playout.fence.has_unjudged_sound());
+        }
         // A controller without `Downlink.stamp_us` renews a stamp only by sending the frames again.
         if connection.stamp.is_none() {
             self.metrics.dropped_frame_count += 1;
