@@ -30,3 +30,25 @@ A slot is free while its callback rings and greets, about 10 s of a 180 s call. 
 ## The reserve
 
 A redial reaches any gateway, and a refusal must not cost an archive request. The controllers know every failed call, so they send its number's hash to all gateways. A forged number gains one of the reserve's slots.
+
+## Results
+
+Single runs on one busy, shared machine, with a directory as the archive.
+
+| `surge-callbacks`, 300 calls | SIP | Twilio |
+|---|---|---|
+| People served or promised a callback within three attempts | 857 of 857 | 867 of 867 |
+| p90 of admitted calls | 670 ms | 665 ms |
+| Calls while callbacks wait, as a share of the rating | 98% | 98% |
+| Most that a callback overtook an older one | 1.6 s | 1.1 s |
+
+At 600 SIP calls the machine was saturated, the run invalid, and only 84% settled: gateways refused the callers whom they should have held, most likely by their measured CPU limit. **The overflow needs gateway capacity beyond the admitted calls.**
+Such a gateway also claimed callbacks that it could not place, which delayed them. It now claims none.
+
+| Gateways' cores | SIP | Twilio |
+|---|---|---|
+| 1,000 busy answers a second | 0.19 | 0.25 |
+| 1,000 waiting callers | 0.40 | Not measured |
+| 1,000 admitted calls | 0.49 | Not measured |
+
+With callbacks, all 112 callers shed by `cpu-shortage` over SIP, and all 222 by `disk-shortage` over Twilio, were served again.

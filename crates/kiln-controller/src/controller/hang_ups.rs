@@ -67,7 +67,7 @@ impl Controller {
     }
 
     /// Lets the redial of a caller whom Kiln has failed use the reserve, at any gateway.
-    fn announce_dropped_caller(&mut self, index: usize, reason: CloseReason) {
+    pub(super) fn announce_dropped_caller(&mut self, index: usize, reason: CloseReason) {
         let hosted = &mut self.calls[index];
         if matches!(reason, CloseReason::Lost | CloseReason::PlatformFailure)
             && hosted.frame_count > 0

@@ -189,6 +189,8 @@ impl Controller {
         self.writer
             .set_priority(hosted.handle, Priority::Background);
         self.admission.reservations.release_slot(index);
+        // The close waits for the backlog, and the caller may redial before it.
+        self.announce_dropped_caller(index, CloseReason::PlatformFailure);
         self.suspend_playout(index, Some(route))?;
         self.drive_call(index, |call, context| call.shed(cause, context))?;
         let end_call = EndCall {

@@ -1,3 +1,4 @@
+use kiln_liveness::{Budget, Resource};
 use kiln_protocol::ingest::{Close, Open, RefusalReason};
 use kiln_protocol::node::Role;
 
@@ -105,4 +106,29 @@ fn dropped_caller_is_announced_to_gateways_and_may_use_a_small_reserve() {
     let downlinks = cluster.clients[gateway].downlinks.iter();
     let hashes = Vec::from_iter(downlinks.flat_map(|downlink| downlink.dropped_callers.clone()));
     assert_eq!(hashes, [kiln_protocol::hash_caller_number("+15550123")]);
+}
+
+#[test]
+fn shed_caller_is_announced_before_the_close() {
+    let mut cluster = Cluster::start(10);
+    let client = cluster.connect_client(0, Role::Client);
+    let gateway = cluster.connect_named_client(0, Role::Gateway, "gateway");
+    for stream in 0..2 {
+        let open = Open {
+            caller_number: "+15550121".to_owned(),
+            ..Default::default()
+        };
+        cluster.run_request(client, stream, Request::Open(open));
+        cluster.send_frames(client, [(stream, 0, 0)]);
+        cluster.advance_time(20);
+    }
+    cluster.clients[gateway].is_paused = true;
+    cluster.controllers[0].shed_excess_calls(Budget {
+        capacity: 1,
+        ..Budget::new(Resource::Log, 1)
+    });
+    cluster.advance_time(100);
+    let downlinks = cluster.clients[gateway].downlinks.iter();
+    let hashes = Vec::from_iter(downlinks.flat_map(|downlink| downlink.dropped_callers.clone()));
+    assert_eq!(hashes, [kiln_protocol::hash_caller_number("+15550121")]);
 }
