@@ -19,6 +19,7 @@ enum Exchange {
 pub(super) struct SlotClient {
     pub(super) holder: SlotHolder,
     group: u16,
+    had_slot: bool,
     exchange: Exchange,
     last_report: SlotReport,
     pub(super) deadline: Timestamp,
@@ -35,6 +36,7 @@ impl SlotClient {
                 context.node.to_string(),
             ),
             group: id.group,
+            had_slot: false,
             exchange: Exchange::Idle,
             last_report: SlotReport::default(),
             deadline: Timestamp::ZERO,
@@ -70,10 +72,12 @@ impl SlotClient {
                     let result = self.holder.exchange_state(&environment.archive, report);
                     environment.pool.refresh_table(&environment.archive);
                     if matches!(result, Ok(None))
+                        && std::mem::take(&mut self.had_slot)
                         && environment.pool.find_group(self.group).is_some()
                     {
                         environment.outcome.coverage.add_count("pool.handovers", 1);
                     }
+                    self.had_slot |= matches!(result, Ok(Some(_)));
                     if is_available {
                         self.exchange =
                             Exchange::Answered(result.expect("the archive is in memory"));
