@@ -42,6 +42,14 @@ Each of ten omitted rules breaks a property. A handover together with a restart 
 
 Writing the simulator's pool showed another hole: a pool reuses ports, so a peer with a stale address could take another group's empty answer for its slot's. Requests now name their group.
 
+## What the simulator found
+`kiln simulate --log-pool` passed 1,000 seeds, and 500 with `--noisy-machines`. In the next 1,500, two gateways never released a call: each resumed one after its group had
+retired. Nobody was left to say that the call was closed, so the takeover failed as unavailable for ever. A first rule had only made an owner give up after 30 s without a connection.
+Replicas now tell writers which groups have retired, which replaces that rule.
+
+Of four bugs planted in the code, 100 seeds caught finishing with calls (89 seeds) and finishing before recovery (1). They did not catch a restarted disk that counts as complete, or a handover
+beside an unhealthy peer; only the model covers those rules.
+
 ## Which groups to form
 A host that joins alone must share a group with two loaded hosts. Choosing the least loaded ones each time left six hosts with three groups, and half of the hosts with two thirds of the calls (by hand).
 So a new host copies the partners of a neighbour that has too many groups, which makes that group redundant. Thirty hosts that join one by one end with one group each.
@@ -50,4 +58,3 @@ So a new host copies the partners of a neighbour that has too many groups, which
 - A handover counts as the loss of one disk. It needs both peers healthy by heartbeats of up to a second's age, so a second disk that fails within that second is a second loss.
   The old replica could instead wait until both peers have all of its entries; that was not built.
 - Declared groups share the replica, the readers and the writers, but keep their slot owners and their drain. Their numbers may be used again, which a final retirement would forbid.
-- A writer gives up its calls in a pool's group after 30 s without any connection to it, because a retired group fences nobody.

@@ -340,11 +340,9 @@ impl Driver {
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
                 match &mut self.tenure {
-                    Tenure::Declared(membership) => membership.update(
-                        self.replica.peers_mut(),
-                        &mut self.missing_groups,
-                        now,
-                    )?,
+                    Tenure::Declared(membership) => {
+                        membership.update(&mut self.replica, &mut self.missing_groups, now)?
+                    }
                     Tenure::Pooled(membership) => {
                         if !membership.update(&mut self.replica, &mut self.missing_groups, now) {
                             tracing::info!("the group has retired, or the slot has another holder");

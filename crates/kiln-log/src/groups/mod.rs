@@ -5,6 +5,7 @@
 
 mod keeper;
 mod planner;
+mod roster;
 mod slot_holder;
 
 pub use keeper::{AssignedReplica, Assignment, GroupKeeper, get_replica_directory};

@@ -3,6 +3,7 @@
 use kiln_archive::{Archive, Error, GroupTable, SlotState};
 
 use super::{count_slots, find_group, has_formed, reassign_slot, retire_empty_groups};
+use crate::wire::GroupRoster;
 use crate::{REPLICA_COUNT, ReplicaId};
 
 /// What a replica tells the table.
@@ -26,11 +27,12 @@ impl Default for SlotReport {
 }
 
 /// What the table tells a replica that still holds its slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct SlotUpdate {
     /// The table named this process after that incarnation had started.
     pub(crate) incarnation: u64,
     pub(crate) is_sealed: bool,
+    pub(crate) roster: GroupRoster,
 }
 
 /// Claims a slot, and writes the replica's state to it.
@@ -106,6 +108,7 @@ impl SlotHolder {
                 "its group table is older than log group {number}"
             )));
         }
+        let roster = GroupRoster::from_table(&self.table);
         let group = find_group(&mut self.table, number).filter(|group| {
             group.slots.len() == REPLICA_COUNT && group.slots[index].process_id == self.process_id
         });
@@ -113,6 +116,7 @@ impl SlotHolder {
         Ok(group.map(|group| SlotUpdate {
             incarnation: report.incarnation,
             is_sealed: group.is_sealed,
+            roster,
         }))
     }
 }

@@ -6,12 +6,15 @@ use kiln_archive::{Archive, GroupTable};
 use kiln_protocol::Timestamp;
 
 use crate::groups::is_serving;
+use crate::wire::GroupRoster;
 
 /// The groups that may hold calls, as of a time.
 #[derive(Default)]
 pub(crate) struct GroupListing {
     pub(super) groups: Vec<u16>,
     started_at: Timestamp,
+    /// Absent unless a pool has formed a group.
+    pub(super) roster: Option<GroupRoster>,
 }
 
 impl GroupListing {
@@ -25,7 +28,12 @@ impl GroupListing {
                     .map(|group| group.number as u16),
             );
         }
-        Self { groups, started_at }
+        let roster = (table.version > 0).then(|| GroupRoster::from_table(table));
+        Self {
+            groups,
+            started_at,
+            roster,
+        }
     }
 }
 
@@ -66,6 +74,7 @@ mod tests {
         missing.listing = GroupListing {
             groups: vec![0, 1, 2, 3],
             started_at: to_time(1),
+            roster: None,
         };
         missing.set_running_groups([0, 1, 2].into_iter(), to_time(2));
         missing.set_running_groups([0].into_iter(), to_time(3));
@@ -73,6 +82,7 @@ mod tests {
         missing.listing = GroupListing {
             groups: vec![0, 2, 3],
             started_at: to_time(11),
+            roster: None,
         };
         missing.set_running_groups([0].into_iter(), to_time(12));
         assert_eq!(Vec::from_iter(missing.iter_missing_groups()), [&2, &3]);

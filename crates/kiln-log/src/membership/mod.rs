@@ -25,8 +25,7 @@ use kiln_protocol::node::Member;
 
 pub(crate) use self::missing_groups::{GroupListing, MissingGroups};
 pub(crate) use self::pooled::PoolMembership;
-use crate::replica::Peers;
-use crate::{ReplicaId, RunError};
+use crate::{Replica, ReplicaId, RunError};
 
 const ARCHIVE_ID_FILE: &str = "archive-id";
 const GENERATION_FILE: &str = "generation";
@@ -280,17 +279,20 @@ impl Membership {
     /// Exchanges what the archive and the peers know. Fails if the replica must exit.
     pub fn update(
         &mut self,
-        peers: &mut Peers,
+        replica: &mut Replica,
         missing_groups: &mut MissingGroups,
         now: Timestamp,
     ) -> Result<(), RunError> {
         for result in self.results.try_iter() {
             let (identity, owner, listing) = result?;
+            replica.set_roster(listing.roster.clone());
             missing_groups.listing = listing;
             (self.identity, self.state) = (identity, State::Joined);
-            peers.merge_slot_owner(self.identity.id.slot.into(), &owner);
+            replica
+                .peers_mut()
+                .merge_slot_owner(self.identity.id.slot.into(), &owner);
         }
-        let archive_id = self.identity.archive_id;
+        let (archive_id, peers) = (self.identity.archive_id, replica.peers_mut());
         peers.archive_id = archive_id;
         let peer_ids = peers.list_archive_ids(now);
         let expected_id = archive_id.or(peer_ids.iter().find_map(|id| *id));

@@ -254,6 +254,7 @@ impl Replica {
             is_yielding_uploads: self.yielding.is_behind(now).then_some(true),
             upload_share: Some(self.yielding.upload_share()),
             upload_lag_ms: None,
+            roster: self.roster.clone(),
             echoed_clock_us: None,
             sync_latency_us: None,
             group: self.id.group.into(),

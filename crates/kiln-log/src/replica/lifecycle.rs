@@ -7,6 +7,7 @@ use kiln_protocol::Timestamp;
 
 use super::Replica;
 use crate::groups::{SlotReport, SlotUpdate};
+use crate::wire::GroupRoster;
 
 /// The time in which writers learn of a new replica, or of a seal.
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(2);
@@ -60,6 +61,7 @@ impl Replica {
 
     /// Applies the group table's answer to a report.
     pub fn handle_slot_update(&mut self, update: SlotUpdate, now: Timestamp) {
+        self.set_roster(Some(update.roster));
         if update.incarnation == self.incarnation {
             self.confirmed_incarnation = self.incarnation;
         }
@@ -69,6 +71,11 @@ impl Replica {
         {
             lifecycle.stage = Stage::Sealed(now);
         }
+    }
+
+    /// Sets what the replica tells its writers about the pools' groups.
+    pub(crate) fn set_roster(&mut self, roster: Option<GroupRoster>) {
+        self.roster = roster;
     }
 
     /// Whether the replica may create or recover a call.

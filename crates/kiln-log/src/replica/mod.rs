@@ -52,7 +52,7 @@ use self::calls::{ArchivedCalls, Call};
 use self::catch_up::{CatchUp, Priority};
 use self::disk::Disk;
 use self::outbox::Outbox;
-pub(crate) use self::peers::Peers;
+use self::peers::Peers;
 use self::rewrite::{FullCheckpoint, RewriteSchedule};
 #[cfg(test)]
 pub(crate) use self::sync_latency::SyncLatency;
@@ -102,6 +102,7 @@ pub struct Replica {
     lifecycle: Option<lifecycle::Lifecycle>,
     /// In a pool, any other incarnation does not know whether its slot has finished or gone to a successor.
     confirmed_incarnation: u64,
+    roster: Option<crate::wire::GroupRoster>,
     calls: CallMap,
     /// The calls known to exist on which this incarnation may not vote yet.
     unrecovered_calls: FxHashSet<CallId>,
@@ -161,6 +162,7 @@ impl Replica {
             phase: Phase::Running,
             lifecycle: None,
             confirmed_incarnation: 0,
+            roster: None,
             unrecovered_calls: replay.logs.keys().copied().collect(),
             calls: replay
                 .logs

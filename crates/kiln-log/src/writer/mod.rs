@@ -240,6 +240,9 @@ impl Writer {
             Body::ReadReply(reply) => self.handle_read_reply(reply)?,
             Body::Status(status) => {
                 status.check_sender(replica)?;
+                if let Some(roster) = &status.roster {
+                    self.retired_groups.roster.merge(roster);
+                }
                 if self.groups[group_index].list_initial_replicas()[slot].incarnation
                     != status.incarnation
                 {
@@ -262,7 +265,7 @@ impl Writer {
         self.now = now;
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
-            self.forget_unreachable_groups(now);
+            self.forget_retired_groups(now);
             for link in self
                 .groups
                 .iter_mut()

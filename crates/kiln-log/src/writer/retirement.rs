@@ -1,54 +1,39 @@
-//! Forgetting the groups that have retired, whose replicas can no longer fence a stale owner.
-
-use std::time::Duration;
+//! Ends the calls of retired groups, whose replicas can no longer say that a call is closed.
 
 use kiln_protocol::Timestamp;
 
-use super::Writer;
 use super::group::Group;
-use crate::FIRST_POOL_GROUP;
-
-/// Longer than a caller waits. If the group returns after all, its calls are adopted as orphans.
-const UNREACHABLE_GROUP_TIMEOUT: Duration = Duration::from_secs(30);
+use super::{TakeoverError, Writer};
+use crate::wire::GroupRoster;
 
 #[derive(Default)]
 pub(super) struct RetiredGroups {
-    /// The pools' groups without a connection, and since when.
-    unreachable: Vec<(u16, Timestamp)>,
+    /// What the replicas of any groups have reported.
+    pub roster: GroupRoster,
     /// Unused entries of `Writer::groups`.
     pub free_indexes: Vec<u16>,
 }
 
 impl Writer {
-    pub(super) fn forget_unreachable_groups(&mut self, now: Timestamp) {
-        let previous = std::mem::take(&mut self.retired_groups.unreachable);
-        let groups = self
-            .group_indexes
-            .iter()
-            .map(|(&number, &index)| (number, index));
-        let unreachable = Vec::from_iter(groups.filter(|&(number, index)| {
-            number >= FIRST_POOL_GROUP
-                && self.groups[usize::from(index)]
-                    .links
-                    .iter()
-                    .all(Option::is_none)
-        }));
-        for (number, index) in unreachable {
-            let since = previous
-                .iter()
-                .find(|entry| entry.0 == number)
-                .map_or(now, |entry| entry.1);
-            self.retired_groups.unreachable.push((number, since));
-            if now < since + UNREACHABLE_GROUP_TIMEOUT {
-                continue;
+    /// Every call that such a group has acknowledged is archived.
+    pub(super) fn forget_retired_groups(&mut self, now: Timestamp) {
+        let groups = (self.group_indexes.iter()).map(|(&number, &index)| (number, index));
+        let roster = &self.retired_groups.roster;
+        for (number, index) in
+            Vec::from_iter(groups.filter(|group| roster.has_retired(group.0.into())))
+        {
+            let calls = (self.calls.iter()).filter(|(_, call)| call.group_index == index);
+            for (key, is_takeover) in
+                Vec::from_iter(calls.map(|(_, call)| (call.key, call.takeover.is_some())))
+            {
+                match is_takeover {
+                    true => self.fail_takeover(key, TakeoverError::Closed),
+                    false => self.handle_fenced(key, now),
+                }
             }
-            let owned_calls = (self.calls.iter())
-                .filter(|(_, call)| call.group_index == index && call.takeover.is_none());
-            for key in Vec::from_iter(owned_calls.map(|(_, call)| call.key)) {
-                self.handle_fenced(key, now);
-            }
-            if self.groups[usize::from(index)].call_count == 0 {
-                self.groups[usize::from(index)] = Group::default();
+            let group = &mut self.groups[usize::from(index)];
+            if group.call_count == 0 && group.links.iter().all(Option::is_none) {
+                *group = Group::default();
                 self.group_indexes.remove(&number);
                 self.retired_groups.free_indexes.push(index);
             }

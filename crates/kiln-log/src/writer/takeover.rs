@@ -413,7 +413,7 @@ impl Writer {
         }
     }
 
-    fn fail_takeover(&mut self, key: CallKey, error: TakeoverError) {
+    pub(super) fn fail_takeover(&mut self, key: CallKey, error: TakeoverError) {
         let call = &mut self.calls[key.handle.index()];
         call.takeover = None;
         call.tail = None;

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use kiln_archive::{Archive, GroupTable, SlotState};
 use kiln_log::{
-    Flush, GroupKeeper, LogHost, LogReader, OpenedCall, ReplicaId, RunError, Settings, Writer,
-    WriterSettings, get_replica_directory, vacate_slot,
+    Claim, Flush, GroupKeeper, LogHost, LogReader, OpenedCall, ReplicaId, RunError, Settings,
+    TakeoverError, Writer, WriterEvent, WriterSettings, get_replica_directory, vacate_slot,
 };
 use kiln_net::{ClusterAccess, Event, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::node::{Member, Role, Service};
@@ -259,6 +259,18 @@ impl Pool {
         self.writer.release_call(call.handle);
     }
 
+    /// Runs a takeover that must fail.
+    fn take_over(&mut self, call_id: CallId, claim: Claim) -> TakeoverError {
+        let handle = self.writer.take_over(call_id, claim, read_clock());
+        loop {
+            self.run_writer();
+            if let Some(WriterEvent::TakeoverFailed { error, .. }) = self.writer.poll_event() {
+                self.writer.release_call(handle);
+                return error;
+            }
+        }
+    }
+
     /// Returns `None` while a group is unavailable.
     fn list_live_calls(&self) -> Option<Vec<CallId>> {
         let live = self.reader.list_all_live_calls().unwrap();
@@ -313,6 +325,15 @@ fn hosts_leave_after_their_last_call_and_a_dead_one_returns_to_nothing() {
     pool.wait_until(|pool| pool.hosts.len() == 3);
     assert_eq!(pool.count_records(first_call.call_id), 3);
     pool.wait_until(|pool| pool.list_live_calls() == Some(vec![second_call.call_id]));
+
+    // A client that was cut off resumes late.
+    let claim = Claim::Resume {
+        token: first_call.resume_token,
+        leg: 0,
+        resume_counter: 1,
+    };
+    let mut errors = (0..10).map(|_| pool.take_over(first_call.call_id, claim.clone()));
+    assert!(errors.any(|error| error == TakeoverError::Closed));
 
     let old_directory = get_replica_directory(&pool.get_directory(12), first_group);
     assert!(old_directory.exists());

@@ -9,7 +9,6 @@ use crate::Action;
 use crate::environment::DiskKey;
 use crate::log_pool::get_host_id;
 
-#[derive(Clone, Copy)]
 enum Exchange {
     Idle,
     Requested(SlotReport),
