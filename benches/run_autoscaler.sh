@@ -6,7 +6,7 @@
 #   benches/run_autoscaler.sh CALLS OUTPUT_DIRECTORY DURATION_SCALE FAULTS [OPTIONS OF `kiln bench`]
 #
 # FAULTS is `none` or `all`, which uses these times of the unscaled workload:
-#   from 100 s    the next host is killed 1.5 s after its start
+#   at first      the first added host is killed 1.5 s after its start
 #   180 to 220 s  zone 1 is cut off from the other zones
 #   260 to 320 s  the archive drops every packet
 #   from 400 s    the next host that leaves is killed after 3 s
@@ -60,8 +60,7 @@ drop_packets() {
 }
 
 apply_faults() {
-    sleep_until 100
-    kill_after "$(wait_for_event started)" 1.5
+    kill_after "$(wait_for_event started)" 1.5 &
     local zone=10.0.1.0/24 others='{ 10.0.0.0/24, 10.0.2.0/24 }' name
     drop_packets 180 220 "ip saddr $zone ip daddr $others drop; ip saddr $others ip daddr $zone drop;"
     drop_packets 260 320 "ip daddr $store drop;"
@@ -80,6 +79,7 @@ clean_up() {
     for path in "$directory"/data/run/supervisor-*.pid; do
         [ ! -e "$path" ] || [ "$(readlink "/proc/$(cat "$path")/exe")" != "$(realpath "$binaries/kiln")" ] || pids+=("$(cat "$path")")
     done
+    disown -a
     kill -KILL "${pids[@]}" 2>/dev/null || true
     cp -r "$directory/data/output" "$output_directory/nodes" || true
     for path in /run/netns/"$prefix"-*; do ip netns delete "${path##*/}"; done
@@ -130,32 +130,19 @@ start_time=$(($(date +%s) + 10))
 bench_options=(--cluster "$KILN_CONFIG" --workload "$root/workloads/surge-and-decline.toml" --calls "$call_count" --duration-scale "$scale"
     --start-at $start_time --report "$output_directory/report.json" --dump "$output_directory/histories" "${@:5}")
 if [ "$faults" = all ]; then
-    for window in 100-130 180-220 260-320 400-1200; do
+    for window in 60-150 180-220 260-320; do
         bench_options+=(--fault-window "$(scale_time "${window%-*}")-$(scale_time "${window#*-}")")
     done
+    # The first host is the first to leave. What the carrier has just sent to its gateway is lost with it.
+    bench_options+=(--fault-window "$(scale_time 400)-$(scale_time 1200):gateway=gateway-main-0-1-0")
     apply_faults &
     pids+=($!)
 fi
-# Records when each controller first has calls, and the hosts' states.
-start_at $carrier bash -c 'while sleep 1; do echo "$(date +%s.%1N) $("$0" cluster status --json | python3 -c "$1")"; done' "$binaries/kiln" '
-import collections, json, sys
-status = json.load(sys.stdin)
-calls = {name: int(node["gauges"].get("calls_active", 0)) for name, node in status["members"].items() if name.startswith("controller")}
-states = collections.Counter(host["state"] for host in status["hosts"].values() if host["pool"])
-print(json.dumps({"hosts": states, "calls": calls, "problems": status["problems"]}))' >"$output_directory/samples.txt" 2>/dev/null
+start_at $carrier python3 "$root/benches/watch_autoscaler.py" "$events" $carrier:7039 $start_time >"$output_directory/samples.txt"
 exit_status=0
 run_at $carrier "$binaries/kiln" bench "${bench_options[@]}" || exit_status=$?
 run_at $carrier "$binaries/kiln" cluster status || true
 run_at $carrier "$binaries/kiln" archive verify || exit_status=$?
-python3 - "$events" "$output_directory/samples.txt" <<'END'
-import json, sys
-starts = {words[2]: float(words[0]) for words in map(str.split, open(sys.argv[1])) if words[1] == "started"}
-samples = [(float(time), json.loads(text)) for time, _, text in (line.partition(" ") for line in open(sys.argv[2])) if text.strip()]
-delays = sorted(
-    min((time for time, sample in samples if sample["calls"].get(f"controller-{name}-0")), default=float("inf")) - start
-    for name, start in list(starts.items())[3:]
-)
-print(f"{len(starts)} hosts started; at most {max(sample['hosts'].get('up', 0) for _, sample in samples)} were up")
-print("Seconds from an added host's start to a sample with calls on it:", *(f"{delay:.0f}" for delay in delays))
-END
+grep ' after ' "$output_directory/samples.txt" || true
+echo "Hosts started: $(grep -c ' started ' "$events"). Processes that were restarted: $(grep -c '"ERROR"' "$output_directory/supervisors.txt")."
 exit $exit_status

@@ -17,5 +17,5 @@ helm template kiln "${values[@]}" >"$directory/manifests.yaml"
 kubernetes-validate --strict "$directory/manifests.yaml"
 shellcheck deploy/kamailio/follow-gateways.sh
 export PYTHONPATH=tests/telephony MYPYPATH=tests/telephony
-mypy --strict tests/deploy examples/autoscaler.py
+mypy --strict tests/deploy examples/autoscaler.py benches/watch_autoscaler.py
 pytest --quiet tests/deploy "$@"

@@ -28,6 +28,7 @@ pub struct Tls {
     client: Arc<rustls::ClientConfig>,
     server: Arc<rustls::ServerConfig>,
     expiry: Option<SystemTime>,
+    is_worker_only: bool,
 }
 
 fn with_path<T>(path: &Path, result: Result<T, impl Display>) -> Result<T, Error> {
@@ -82,6 +83,7 @@ impl Tls {
             })) => Some(SystemTime::UNIX_EPOCH + Duration::from_secs(not_after.as_secs())),
             _ => None,
         };
+        let is_worker_only = is_worker_certificate(leaf);
         let server = rustls::ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&versions)
             .and_then(|builder| {
@@ -100,12 +102,18 @@ impl Tls {
             client: Arc::new(with_path(&key_path, client)?),
             server: Arc::new(with_path(&key_path, server)?),
             expiry,
+            is_worker_only,
         })
     }
 
     /// Returns the files that [`Self::load`] reads from `directory`.
     pub fn list_files(directory: &Path) -> [PathBuf; 3] {
         [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| directory.join(name))
+    }
+
+    /// Returns whether the certificate is a worker's, with which a process cannot listen.
+    pub fn is_worker_only(&self) -> bool {
+        self.is_worker_only
     }
 
     pub(crate) fn get_expiry(&self) -> Option<SystemTime> {
@@ -129,10 +137,13 @@ impl Tls {
 
 /// Returns whether the peer of `session` has presented a worker's certificate.
 pub(crate) fn has_worker_certificate(session: &rustls::Connection) -> bool {
+    (session.peer_certificates().and_then(<[_]>::first)).is_some_and(is_worker_certificate)
+}
+
+fn is_worker_certificate(leaf: &CertificateDer) -> bool {
     let name = ServerName::try_from(WORKER_NAME).expect("WORKER_NAME is a valid DNS name");
-    (session.peer_certificates().and_then(<[_]>::first))
-        .and_then(|leaf| rustls::server::ParsedCertificate::try_from(leaf).ok())
-        .is_some_and(|leaf| rustls::client::verify_server_name(&leaf, &name).is_ok())
+    rustls::server::ParsedCertificate::try_from(leaf)
+        .is_ok_and(|leaf| rustls::client::verify_server_name(&leaf, &name).is_ok())
 }
 
 /// Writes a new authority's certificate and a node certificate and key to `directory`, and the same

@@ -103,11 +103,11 @@ impl ClusterConfig {
                 "--pool {pool_name}: {path} has no `[pool.{pool_name}]`; its pools are {names:?}"
             )
         })?;
-        let default_address = self
-            .settings
-            .tls_directory
-            .is_none()
-            .then_some(LOOPBACK_ADDRESS);
+        let default_address = match self.settings.tls_directory {
+            None => Some(LOOPBACK_ADDRESS),
+            // Nobody connects to a host of workers.
+            Some(_) => (!pool.has_listeners()).then_some(name),
+        };
         let address = (options.address.as_deref().or(default_address))
             .context("--address or KILN_ADDRESS is required with --pool: the address at which other hosts reach this one")?;
         pool.build_record(name, address, options)

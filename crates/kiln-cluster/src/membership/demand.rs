@@ -9,7 +9,9 @@ use super::record::NodeLoad;
 use crate::{ClusterConfig, NodeKind, Pool};
 
 /// The growth of the load is measured over this long.
-const GROWTH_WINDOW: Duration = Duration::from_secs(15);
+const GROWTH_WINDOW: Duration = Duration::from_secs(20);
+/// It starts from the highest load in this first part of the window.
+const BASELINE_DURATION: Duration = Duration::from_secs(5);
 
 /// The cluster's recent load.
 #[derive(Default)]
@@ -32,15 +34,22 @@ impl Demand {
     /// Returns the calls to expect after `lead_time`: those in progress, those that were just refused, and their growth.
     pub fn forecast_calls(&self, lead_time: Duration) -> u32 {
         let load = self.get_load();
-        // A supervisor that has just started has seen the load rise from nothing.
-        let growth = match self.0.front().zip(self.0.back()) {
-            Some((first, last)) if last.0 - first.0 >= GROWTH_WINDOW * 2 / 3 => {
-                f64::from(
-                    load.active_call_count
-                        .saturating_sub(first.1.active_call_count),
-                ) * lead_time.div_duration_f64(last.0 - first.0)
+        let (Some((start, _)), Some((end, _))) = (self.0.front(), self.0.back()) else {
+            return 0;
+        };
+        // The load dips while a host's calls move or its report is missing, and its return is no growth.
+        let baseline_end = *start + BASELINE_DURATION;
+        let baseline = self.0.iter().take_while(|(time, _)| *time <= baseline_end);
+        let baseline_count = baseline
+            .map(|(_, load)| load.active_call_count)
+            .max()
+            .unwrap_or(0);
+        let growth = match *end - baseline_end {
+            interval if interval < BASELINE_DURATION => 0.0,
+            interval => {
+                f64::from(load.active_call_count.saturating_sub(baseline_count))
+                    * lead_time.div_duration_f64(interval)
             }
-            _ => 0.0,
         };
         (load
             .active_call_count
@@ -125,6 +134,29 @@ mod tests {
             host = [{ name = 'h', address = 'localhost', zone = 0, controllers = 1 }]";
         let counts = [200, 1000].map(|calls| ["a", "b"].map(|name| count_hosts(text, name, calls)));
         assert_eq!(counts, [[0, 0], [2, 4]]);
+    }
+
+    #[test]
+    fn recovery_from_a_short_dip_is_no_growth() {
+        let mut demand = Demand::default();
+        for second in 0..60 {
+            let active_call_count = if (22..26).contains(&second) {
+                600
+            } else {
+                1000
+            };
+            demand.record_load(
+                Timestamp::from_millis(1000 * second),
+                NodeLoad {
+                    active_call_count,
+                    refused_call_count: 0,
+                },
+            );
+            assert_eq!(
+                demand.forecast_calls(Duration::from_secs(60)),
+                active_call_count
+            );
+        }
     }
 
     #[test]

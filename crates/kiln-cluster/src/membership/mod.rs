@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kiln_archive::Archive;
-use kiln_net::{ClusterAccess, Event, Node, NodeOptions, read_clock};
+use kiln_net::{ClusterAccess, Event, Node, NodeOptions, Tls, read_clock};
 use kiln_protocol::node::{Member, Service};
 use kiln_protocol::{ConnectionId, Message, Timestamp, ZONE_COUNT};
 use xxhash_rust::xxh3::xxh3_64;
@@ -335,6 +335,10 @@ impl State {
     /// The first hosts of a cluster also create its archive.
     fn find_cluster(&mut self, options: &HostOptions) -> Result<()> {
         let own = self.view.get_own_record();
+        ensure!(
+            !own.is_listening || !self.access.tls.as_ref().is_some_and(Tls::is_worker_only),
+            "`tls_directory` holds a worker's certificate, but the hosts of this pool do not only run workers"
+        );
         let directory = self.config.get_host_directory(&own.name);
         // A host that has run before has seen the archive, so a missing one is an outage.
         let may_create_archive = own.is_listening && !directory.join(LAST_HOSTS_FILE).exists();

@@ -99,6 +99,10 @@ impl Pool {
         }
     }
 
+    pub(crate) fn has_listeners(&self) -> bool {
+        self.log_replicas > 0 || self.build_host("", "").has_listeners()
+    }
+
     /// Describes the host `name` at `address`. An error names the option.
     pub(crate) fn build_record(
         &self,

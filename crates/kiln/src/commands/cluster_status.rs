@@ -46,7 +46,11 @@ pub(super) fn print_status(
             "{:#}",
             serde_json::json!({ "is_ready": is_ready, "calls": cluster.config.compute_rating(), "hosts": hosts, "members": status.members, "failures": status.failures, "problems": problems, "capacity": capacity })
         );
-    } else if cluster.nodes.is_empty() {
+    } else if hosts.is_empty()
+        && !cluster.config.settings.pools.is_empty()
+        && status.members.is_empty()
+        && status.failures.is_empty()
+    {
         println!("No host of the cluster is running.");
     } else {
         if !hosts.is_empty() {
@@ -63,7 +67,11 @@ pub(super) fn print_status(
                     "{:<26} {:<5} {:<22} {state:<8} {pool}",
                     host.name,
                     host.zone,
-                    host.get_http_address()
+                    if record.is_listening {
+                        host.get_http_address()
+                    } else {
+                        "-".to_owned()
+                    }
                 );
             }
             println!("The rating is {} calls.\n", cluster.config.compute_rating());

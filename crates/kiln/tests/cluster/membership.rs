@@ -287,6 +287,12 @@ fn host_with_other_settings_or_certificates_or_a_used_name_is_refused() {
             "other-archive",
             "belongs to another cluster",
         ),
+        (
+            "h1",
+            "'tls'",
+            "'tls/worker'",
+            "holds a worker's certificate",
+        ),
         ("h0", "", "", "has this name"),
     ];
     let messages = cases.map(|(name, from, to, _)| {
