@@ -240,6 +240,12 @@ fn pool_grows_and_replaces_its_first_hosts_without_a_restart() {
             .fetch_page(5, "/metrics")
             .contains("state=\"left\"} 3\n")
     );
+
+    // A host that has left returns with its disk, and takes the place of the other host of its zone.
+    hosts.start_pool_hosts(0..1);
+    hosts.wait_for_rating(40);
+    hosts.stop_hosts(3..4, Signal::TERM);
+    hosts.wait_for_rating(30);
     hosts.place_call();
     let calls = hosts.directory.read_json("calls list");
     assert_eq!(calls["calls"].as_array().unwrap().len(), 2, "{calls}");
