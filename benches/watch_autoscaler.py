@@ -25,7 +25,7 @@ def fetch_metrics(address: str) -> str:
 
 
 def main() -> None:
-    """Takes the autoscaler's output, a supervisor's address and the Unix time of the run's start."""
+    """Takes the autoscaler's output, a supervisor's address and the run's Unix start time."""
     events, supervisor, start_time = Path(sys.argv[1]), sys.argv[2], float(sys.argv[3])
     reported = set()
     for poll_count in range(sys.maxsize):

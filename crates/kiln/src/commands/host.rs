@@ -27,6 +27,9 @@ const REFUSAL_WINDOW: Duration = Duration::from_secs(10);
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
 /// How long each role may take to hand its calls to other hosts.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// Only a controller closes a call. Without one, log groups have this long to archive the calls that are closed.
+const CLUSTER_STOP_TIMEOUT: Duration = Duration::from_secs(15);
+const KEEP_DISK_ADVICE: &str = "but this host's log replicas hold calls that are not archived; keep its disk, and start it again";
 
 struct HostSupervisor<'a> {
     name: &'a str,
@@ -83,7 +86,8 @@ pub(super) fn supervise_host(
     }
     host.start_nodes()?;
     supervisor.resume_removed_replicas(Some(name))?;
-    std::thread::scope(|scope| {
+    let result = std::thread::scope(|scope| {
+        let mut controller_seen_at = Instant::now();
         let mut drain: Option<(ScopedJoinHandle<()>, Instant)> = None;
         loop {
             for signal in signals.pending() {
@@ -108,18 +112,24 @@ pub(super) fn supervise_host(
                 Ok(()) => supervisor.set_assigned_replicas(host.list_nodes(true)),
                 Err(error) => tracing::error!("{error:#}"),
             }
-            if let Some((thread, deadline)) = &drain
-                && thread.is_finished()
-            {
-                if !has_replicas {
-                    break;
-                }
-                if Instant::now() >= *deadline {
-                    tracing::warn!(
-                        "`leave_timeout_s` has passed, but log groups still need this host; keep its disk, and start it again"
+            match &drain {
+                Some((thread, deadline)) if thread.is_finished() => {
+                    if !has_replicas {
+                        return Ok(());
+                    }
+                    if host.has_staying_controller() {
+                        controller_seen_at = Instant::now();
+                    }
+                    ensure!(
+                        Instant::now() < *deadline,
+                        "`leave_timeout_s` has passed, {KEEP_DISK_ADVICE}"
                     );
-                    break;
+                    ensure!(
+                        controller_seen_at.elapsed() < CLUSTER_STOP_TIMEOUT,
+                        "every host with a controller has stopped, {KEEP_DISK_ADVICE}"
+                    );
                 }
+                _ => controller_seen_at = Instant::now(),
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -127,7 +137,7 @@ pub(super) fn supervise_host(
     supervisor.drain_nodes(|_| true, DRAIN_TIMEOUT);
     membership.leave();
     let _ = std::fs::remove_file(hosts_path);
-    Ok(())
+    result
 }
 
 impl HostSupervisor<'_> {
@@ -162,6 +172,17 @@ impl HostSupervisor<'_> {
             )?);
         }
         Ok(())
+    }
+
+    /// A host that is down counts, because this one may be cut off from it.
+    fn has_staying_controller(&self) -> bool {
+        let config = self.membership.get_config();
+        config.topology.hosts.iter().any(|host| {
+            let pool = (host.get_record())
+                .and_then(|record| config.settings.pools.get(record.pool.as_ref()?));
+            (host.controllers > 0 || pool.is_some_and(|pool| pool.controllers > 0))
+                && !matches!(host.get_state(), Some(HostState::Leaving | HostState::Left))
+        })
     }
 
     fn get_leave_timeout(&self) -> Duration {
