@@ -1,10 +1,13 @@
 //! The injected faults that the definitions of violations refer to, on the callers' clock.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
+use kiln_protocol::{Audio, Timestamp};
+
+use crate::observation::compute_digest;
 
 /// The age of the oldest frame that a gateway may have in flight when it fails.
 const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
@@ -33,9 +36,20 @@ pub struct FaultHistory {
     /// Whether a network that can hold packets lies between the carrier and the gateways.
     pub has_carrier_network: bool,
     gateway_faults: Vec<(SocketAddr, Range<Timestamp>, GatewayFaultKind)>,
+    /// The digests of the caller frames that the network lost, if all of them are known.
+    network_losses: Option<BTreeSet<u32>>,
 }
 
 impl FaultHistory {
+    /// Declares that the network lost exactly the caller's `frames`, which only a simulation knows.
+    pub fn set_network_losses(&mut self, frames: &[Audio]) {
+        self.network_losses = Some(frames.iter().map(compute_digest).collect());
+    }
+
+    pub(crate) fn can_be_lost_in_network(&self, digest: u32) -> bool {
+        (self.network_losses.as_ref()).is_none_or(|digests| digests.contains(&digest))
+    }
+
     /// Records a fault of the gateway whose carrier-facing listener is `address`.
     pub fn record_gateway_fault(
         &mut self,

@@ -209,6 +209,8 @@ pub enum Exemption {
     KeysMissingFromCopy,
     /// Starts in a protected pause whose word lost over half of its frames and was not recognized.
     StartsAfterDamagedWord,
+    /// Lookups that their tool abandoned after its timeout.
+    LookupsTimedOut,
 }
 
 /// How often each exemption was used. Unused ones are absent.

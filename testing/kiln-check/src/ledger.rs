@@ -80,7 +80,7 @@ pub(crate) enum ActionState {
     /// The log has the claims system's answer.
     Done,
     /// A lookup has no answer, and the agent was told so.
-    Failed,
+    TimedOut,
     /// The call was closed without an outcome.
     Abandoned,
 }

@@ -434,6 +434,16 @@ impl CallObservation {
         !self.sender_gaps.is_empty() && !self.sender_gaps.iter().any(overlaps)
     }
 
+    /// Returns how much of `period` the gateway may have been paused: all of it without RTP timestamps.
+    pub(crate) fn measure_sender_gaps(&self, period: Range<Timestamp>) -> Duration {
+        if self.sender_gaps.is_empty() {
+            return period.end - period.start;
+        }
+        (self.sender_gaps.iter())
+            .map(|gap| gap.end.min(period.end) - gap.start.max(period.start))
+            .sum()
+    }
+
     pub(crate) fn is_unconfirmed(&self, frame: u32) -> bool {
         (self.unconfirmed_frames.iter()).any(|frames| frames.contains(&frame))
     }

@@ -183,7 +183,7 @@ impl Scenario {
         // The checker reconciles no loss of a frame that was sent to two gateways.
         if self.protocol == Protocol::Sip && !self.has_redundant_media {
             self.uplink_losses = draw_interruptions(0.02, 300.0);
-            self.uplink_reorderings = draw_interruptions(0.02, 120.0);
+            self.uplink_reorderings = draw_interruptions(0.02, 300.0);
         }
         self
     }

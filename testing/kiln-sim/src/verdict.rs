@@ -26,11 +26,12 @@ pub(crate) fn check_history(environment: Environment, log_invariant: &LogInvaria
         archive,
         ledger,
         finished_calls,
-        gateway_deaths,
+        mut gateway_deaths,
         carrier_network,
         mut outcome,
         ..
     } = environment;
+    gateway_deaths.set_network_losses(&carrier_network.lost_frames);
     let mut findings = Findings::default();
     for FinishedCall {
         call_id,
@@ -62,14 +63,11 @@ pub(crate) fn check_history(environment: Environment, log_invariant: &LogInvaria
             }));
     }
     outcome.trace.sort_by_key(|entry| entry.time);
-    let unreceived_frames = std::mem::take(&mut findings.unreceived_frames);
-    let mut report = findings.check_ledger(&ledger);
-    for (host, count) in &unreceived_frames {
-        if carrier_network.lost_packet_counts.get(host) >= Some(count) {
-            (report.violations.examples).retain(|example| example.unreceived_at != Some(*host));
-            (outcome.coverage).add_count("excused.FramesLostInNetwork", *count);
-        }
+    for count in findings.unreceived_frames.values() {
+        (outcome.coverage).add_count("excused.FramesLostInNetwork", *count);
     }
+    let mut report = findings.check_ledger(&ledger);
+    (report.violations.examples).retain(|example| example.unreceived_at.is_none());
     add_report(report, &mut outcome);
     if let Some(evidence) = find_progress_failure(scenario, &outcome.trace) {
         outcome.add_failure("no_progress", evidence);

@@ -8,6 +8,9 @@ use super::CallCheck;
 use super::frames::LogIndexes;
 use crate::ledger::{ActionFacts, ActionState, hash_request};
 
+/// Any other result of a lookup claims to be an answer of the claims system.
+const LOOKUP_TIMEOUT_BODY: &str = r#"{"error":"the claims system did not answer"}"#;
+
 impl CallCheck<'_> {
     pub(super) fn collect_actions(&self, log_indexes: &LogIndexes) -> Vec<ActionFacts> {
         let mut actions: Vec<(ActionId, ActionFacts)> = Vec::new();
@@ -56,8 +59,11 @@ impl CallCheck<'_> {
                     Kind::ActionFinished(result) if result.id == *id => {
                         facts.state = match result.status() {
                             ActionStatus::Delayed => facts.state,
-                            ActionStatus::Rejected if facts.operation.is_lookup() => {
-                                ActionState::Failed
+                            ActionStatus::Rejected
+                                if facts.operation.is_lookup()
+                                    && result.body == LOOKUP_TIMEOUT_BODY =>
+                            {
+                                ActionState::TimedOut
                             }
                             ActionStatus::Succeeded | ActionStatus::Rejected => ActionState::Done,
                             ActionStatus::Withdrawn

@@ -24,6 +24,9 @@ const MAX_UNCONFIRMED_FRAMES: u32 = 10;
 /// A gateway cannot detect a loss of up to 500 ms at the start of a call or before a hang-up.
 const MAX_UNDETECTABLE_FRAMES: usize = 25;
 
+/// Of the packets that cross a hang-up, one may be overtaken by up to 500 ms of newer ones.
+const MAX_OVERTAKEN_FRAMES: usize = 25;
+
 /// What the log says about frames that it lacks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum GapKind {
@@ -228,7 +231,8 @@ impl CallCheck<'_> {
                 GapKind::LostInNetwork
             };
             // Newer packets can overtake those that cross the hang-up.
-            let is_crossing = close_frame.is_some_and(|frame| frames.start >= frame as usize);
+            let is_crossing = close_frame.is_some_and(|frame| frames.start >= frame as usize)
+                && next_frame - frames.start <= MAX_OVERTAKEN_FRAMES;
             if is_crossing && gap_kind == GapKind::LostInNetwork && self.faults.has_carrier_network
             {
                 (self.findings.excused).add(Exemption::FramesAfterClose, frames.len() as u64);
@@ -362,7 +366,7 @@ impl CallCheck<'_> {
         let find_gateways = |frame: &u32| observation.find_gateways(*frame);
         for frames in delivered.chunk_by(|left, right| find_gateways(left) == find_gateways(right))
         {
-            self.check_gateway_gap(frames[0], frames.len(), gap_kind);
+            self.check_gateway_gap(frames, gap_kind);
         }
     }
 
@@ -388,8 +392,9 @@ impl CallCheck<'_> {
         })
     }
 
-    /// Judges `count` missing frames, from `first` on, that were all delivered to the same gateways.
-    fn check_gateway_gap(&mut self, first: u32, count: usize, gap_kind: GapKind) {
+    /// Judges missing `frames` that were all delivered to the same gateways.
+    fn check_gateway_gap(&mut self, frames: &[u32], gap_kind: GapKind) {
+        let (first, count) = (frames[0], frames.len());
         let delivered_at = self.observation.get_delivery_time(first);
         let has_failed = |gateway| self.faults.excuses_lost_frame(gateway, delivered_at);
         let starts_in_gateway_fault = self.observation.find_gateway(first).is_some_and(has_failed)
@@ -407,7 +412,9 @@ impl CallCheck<'_> {
             GapKind::LostInNetwork => true,
             GapKind::Gateway | GapKind::Undetectable => self.faults.has_carrier_network,
             GapKind::Unlogged | GapKind::LostAtGateway => false,
-        };
+        } && (frames.iter()).all(|frame| {
+            (self.faults).can_be_lost_in_network(self.observation.digests[*frame as usize])
+        });
         let unreceived_at = match self.observation.find_gateways(first) {
             [Some(gateway), None] if may_be_unreceived => Some(gateway.ip()),
             _ => None,

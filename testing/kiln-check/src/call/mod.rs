@@ -23,8 +23,8 @@ use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
 
 use crate::faults::FaultHistory;
-use crate::findings::{Findings, ViolationKey};
-use crate::ledger::CallFacts;
+use crate::findings::{Exemption, Findings, ViolationKey};
+use crate::ledger::{ActionState, CallFacts};
 use crate::logged::LoggedCall;
 use crate::observation::{CallObservation, HeardRun};
 
@@ -63,11 +63,14 @@ impl Findings {
         check.measure_turn_phases(&log_indexes);
         check.check_cancellations();
         check.add_packet_traces(&log_indexes, &offsets);
+        let actions = check.collect_actions(&log_indexes);
+        let timeouts = (actions.iter()).filter(|action| action.state == ActionState::TimedOut);
+        (check.findings.excused).add(Exemption::LookupsTimedOut, timeouts.count() as u64);
         let facts = CallFacts {
             call_id,
             caller_number: observation.caller_number.clone(),
             statements: check.check_replies(),
-            actions: check.collect_actions(&log_indexes),
+            actions,
             unpaid_approval: check.describe_unpaid_approval(),
             last_decision: observation.find_last_decision(),
             is_ended_by_run: observation.is_ended_by_run,

@@ -106,7 +106,8 @@ impl CallCheck<'_> {
         // A packet that was held or follows a loss may continue the audio before it, and hide the
         // gap before a later restart.
         let starts = burst.iter().enumerate().filter(|(index, run)| {
-            run.starts_talkspurt || (*index == 0 && !run.is_held() && !run.follows_packet_loss)
+            let follows_network_loss = run.follows_packet_loss && self.faults.has_carrier_network;
+            run.starts_talkspurt || (*index == 0 && !run.is_held() && !follows_network_loss)
         });
         let mut has_held_speech = false;
         for (_, run) in starts {

@@ -23,9 +23,16 @@ impl CallCheck<'_> {
             || count_frames(runs.filter(|run| run.is_held())) <= MAX_FRAMES_HELD_IN_PAUSE
     }
 
-    /// Returns the delay of the newest frame that the gateway had read by `time`. A gateway reads
-    /// all that has arrived, so the network still held the later ones. Returns `None` without a
-    /// network, or if the gateway had read nothing shortly before: its input may have been unread.
+    /// Returns the part of the time from the delivery of `frame` to `read_time` that the gateway's
+    /// own lag cannot explain. The log has no earlier time of a frame than its read.
+    fn measure_network_delay(&self, frame: u32, read_time: Timestamp) -> Duration {
+        let delivery_time = self.observation.get_delivery_time(frame);
+        let pause = (self.observation).measure_sender_gaps(delivery_time..read_time);
+        (read_time - delivery_time).saturating_sub(pause.max(MAX_SENDER_LAG))
+    }
+
+    /// Returns the network's delay of the newest frame that the gateway had read by `time`. Returns `None`
+    /// without a network, or if the gateway had read nothing shortly before: its input may have been unread.
     pub(super) fn measure_uplink_delay(
         &self,
         time: Timestamp,
@@ -40,14 +47,11 @@ impl CallCheck<'_> {
             })
             .find(|(_, read_time)| *read_time <= time)?;
         (self.faults.has_carrier_network && time - read_time <= MAX_SENDER_LAG + MAX_INPUT_AGE)
-            .then(|| read_time - observation.get_delivery_time(frame))
+            .then(|| self.measure_network_delay(frame, read_time))
     }
 
-    /// Returns the longest time for which the network held any of the caller's `frames`.
-    ///
-    /// The log has only the time at which the gateway read a frame. That shows the network's delay
-    /// only if the gateway kept sending from the frames' delivery until `end_time`, or was still
-    /// reading earlier frames then.
+    /// Returns the longest time for which the network held any of the caller's `frames`, if the gateway
+    /// kept sending from their delivery until `end_time`, or was still reading earlier frames then.
     pub(super) fn measure_uplink_hold(
         &self,
         frames: Range<u32>,
@@ -66,8 +70,8 @@ impl CallCheck<'_> {
         }
         let delays = frames.filter_map(|frame| {
             let read_time = self.map_read_time(log_indexes.get(frame)?, offsets)?;
-            Some(read_time - observation.get_delivery_time(frame))
+            Some(self.measure_network_delay(frame, read_time))
         });
-        (delays.max().unwrap_or_default()).saturating_sub(MAX_SENDER_LAG)
+        delays.max().unwrap_or_default()
     }
 }

@@ -119,33 +119,20 @@ impl<'a> CallCheck<'a> {
             self.find_late_input_exemption(word.frames.clone(), record_index)
                 .ok_or("arrived in late packets, and the caller was not asked again")
         } else {
-            // No recognizer got half of a word that is divided between the turn and late frames.
-            let logged = (word.frames.clone()).filter_map(|frame| log_indexes.get(frame));
-            let is_divided =
-                2 * logged.count().max(late_frames.clone().count()) < word.frames.len();
-            let is_match =
-                |text: &str| text == word.text.as_str() || is_divided && text == UNKNOWN_WORD;
             let record_index = late_frames
-                .find_map(|(_, &(source, sequence))| {
-                    self.find_late_word(is_match, source, sequence)
-                })
+                .find_map(|(_, &(source, sequence))| self.find_late_word(word, source, sequence))
                 .ok_or("arrived late and is in no late transcript")?;
             self.find_late_input_exemption(word.frames.clone(), record_index)
                 .ok_or("arrived late, and the caller was not asked again")
         }
     }
 
-    /// Returns the index of the record whose late transcript has a matching word at `sequence`.
-    fn find_late_word(
-        &self,
-        is_match: impl Fn(&str) -> bool,
-        source: u16,
-        sequence: u32,
-    ) -> Option<usize> {
+    /// Returns the index of the record whose late transcript has `word`.
+    fn find_late_word(&self, word: &SpokenWord, source: u16, sequence: u32) -> Option<usize> {
         self.iter_record_kinds().position(|kind| {
             matches!(kind, Kind::LateTranscript(transcript) if transcript.source == u32::from(source)
                 && transcript.words.iter().any(|late| {
-                    is_match(&late.text) && (late.first_frame..late.end_frame).contains(&sequence)
+                    late.text == word.text.as_str() && (late.first_frame..late.end_frame).contains(&sequence)
                 }))
         })
     }

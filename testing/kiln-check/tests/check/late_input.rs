@@ -76,17 +76,13 @@ fn late_input_needs_a_request_that_the_caller_heard() {
 }
 
 #[test]
-fn late_word_may_be_unrecognized_only_if_neither_part_of_it_is_half() {
-    // The frames from 800 are late, and the line loses the word's frames in `lost_frames`.
-    for (lost_frames, reply, expected) in [
-        (800..802, "Sorry, the line broke up.", None),
-        (800..802, "What happened?", Some(WordsLost)),
-        (800..801, "Sorry, the line broke up.", Some(WordsLost)),
-    ] {
+fn word_that_is_divided_between_the_turn_and_late_frames_must_be_recognized() {
+    // The frames from 800 are late, and neither part of the word is half of it.
+    for (text, expected) in [("late", None), (UNKNOWN_WORD, Some(WordsLost))] {
         assert_key_on(Transport::Carrier, expected, |history| {
             history.spoken_words.push(("late", 796, WordKind::Speech));
-            history.lose_frames(lost_frames.clone());
-            add_late_input(history, UNKNOWN_WORD, reply);
+            history.lose_frames(800..802);
+            add_late_input(history, text, "Sorry, the line broke up.");
             for record in &mut history.records {
                 if let Some(Kind::LateTranscript(late)) = &mut record.kind {
                     late.words[0].first_frame = 800;

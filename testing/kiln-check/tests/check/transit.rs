@@ -106,11 +106,12 @@ fn gap_is_a_restart_only_if_the_gateway_made_it() {
 #[test]
 fn late_speech_excuses_a_start_only_if_the_gateway_was_reading_earlier_frames() {
     // The reply starts 200 ms into the caller's word. Until `read_frame`, the gateway reads
-    // either nothing or a stream whose delay grows.
+    // either nothing or a stream whose delay grows. Its own pause is no delay of the network.
     for (has_network, read_frame, is_reading, sender_gap_ms, expected) in [
         (true, 605, true, 0, None),
         (true, 605, false, 0, Some(TalkOvers)),
-        (true, 605, true, 200, None),
+        (true, 605, true, 80, None),
+        (true, 605, true, 200, Some(TalkOvers)),
         (true, 605, false, 200, Some(TalkOvers)),
         (true, 600, true, 200, Some(TalkOvers)),
         (true, 595, true, 0, Some(TalkOvers)),
@@ -150,6 +151,10 @@ fn late_speech_excuses_audio_that_plays_on_only_if_the_gateway_was_reading_earli
             for first_frame in (613..653).step_by(WORD_FRAMES as usize) {
                 (history.spoken_words).push(("also", first_frame, WordKind::Speech));
             }
+            history.agent_frames[0].transit.sender_gap = Duration::from_secs(1);
+            history.agent_frames[OFFER_FRAME_COUNT + 15]
+                .transit
+                .sender_gap = Duration::from_millis(100);
             let first_frame = if is_reading { 490 } else { 610 };
             for frame in first_frame..730 {
                 history.logged_frames[frame as usize].client_clock_us =
@@ -264,6 +269,37 @@ fn unflagged_loss_awaits_reconciliation_only_at_the_start_or_end_of_a_call_on_a_
 }
 
 #[test]
+fn known_network_losses_excuse_no_other_frame() {
+    for (lost_frame, expected_count) in [(900, 1), (100, 0)] {
+        let mut history = History::new(Transport::Carrier);
+        history.logged_frames[900].flags = CallerFrame::LOST;
+        let audio = history.sent_frames[lost_frame].unwrap();
+        history.faults.set_network_losses(&[audio]);
+        let (findings, _) = history.build_findings();
+        let unreceived_count: u64 = findings.unreceived_frames.values().sum();
+        assert_eq!(unreceived_count, expected_count);
+    }
+}
+
+#[test]
+fn frame_that_crosses_a_hang_up_may_be_overtaken_by_500_ms() {
+    // One slow frame makes all frames from 950 on appear to cross the hang-up.
+    for (has_network, frame, expected) in [
+        (true, 975, None),
+        (true, 974, Some(FramesLost)),
+        (false, 975, Some(FramesLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = has_network;
+            history.logged_frames[999].client_clock_us += 1_000_000;
+            history.logged_frames[frame].flags = CallerFrame::LOST;
+            let reason = CloseReason::AgentHungUp.into();
+            history.add_record(FRAME_COUNT, Kind::LineClosed(LineClosed { reason }));
+        });
+    }
+}
+
+#[test]
 fn unreceived_frames_displace_no_example_of_another_loss() {
     let mut history = History::new(Transport::Carrier);
     for frame in history.logged_frames[800..880].iter_mut().step_by(4) {
@@ -299,9 +335,14 @@ fn word_in_late_packets_must_be_asked_for_again() {
 
 #[test]
 fn gap_of_lost_packets_is_a_restart_only_if_the_gateway_made_one_too() {
-    for (starts_talkspurt, expected) in [(false, None), (true, Some(TalkOvers))] {
+    // Without a network, only the gateway can have lost the packets.
+    for (has_network, starts_talkspurt, expected) in [
+        (true, false, None),
+        (true, true, Some(TalkOvers)),
+        (false, false, Some(TalkOvers)),
+    ] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history.faults.has_carrier_network = true;
+            history.faults.has_carrier_network = has_network;
             (history.spoken_words).push(("mm-hmm", CONFIRMATION_FRAME + 50, WordKind::Backchannel));
             let index = OFFER_FRAME_COUNT + 53;
             history.agent_frames.drain(index..index + 5);

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use kiln_check::GatewayFaultKind::*;
 use kiln_check::ViolationKey::{self, *};
-use kiln_check::{CallObservation, PayoutCounts, Report, Transport, WordKind};
+use kiln_check::{CallObservation, Exemption, PayoutCounts, Report, Transport, WordKind};
 use kiln_claims::api::LedgerEvent;
+use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{
@@ -632,6 +633,32 @@ fn detects_actions_duplicated() {
             (CallId::new(1, 0, 0).to_string(), "other".into());
         history.ledger.insert(0, entry);
     });
+}
+
+#[test]
+fn rejected_lookup_needs_a_ledger_entry_unless_it_timed_out() {
+    for (error, expected) in [
+        ("the claims system did not answer", None),
+        ("no such claim", Some(ActionsMissing)),
+    ] {
+        let mut history = History::new(Transport::Ingest);
+        history.ledger[0].event = LedgerEvent::Rejected(503);
+        let result = history
+            .records
+            .iter_mut()
+            .find_map(|record| match &mut record.kind {
+                Some(Kind::ActionFinished(result)) => Some(result),
+                _ => None,
+            })
+            .unwrap();
+        result.set_status(ActionStatus::Rejected);
+        result.body = serde_json::json!({ "error": error }).to_string();
+        let report = history.build_report();
+        let is_missing = report.violations.counts.get(&ActionsMissing) > Some(&0);
+        assert_eq!(is_missing.then_some(ActionsMissing), expected);
+        let timeout_count = report.excused.get_count(Exemption::LookupsTimedOut);
+        assert_eq!(timeout_count, u64::from(expected.is_none()));
+    }
 }
 
 #[test]

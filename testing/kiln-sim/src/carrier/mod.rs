@@ -445,7 +445,7 @@ impl Transport for Carrier<'_, '_> {
                 false => media::build_rtp_packet(number as u32, frame_index, audio),
             };
             let arrives_at = self.environment.true_time + LATENCY;
-            (self.environment.carrier_network).send_audio(arrives_at, leg, bytes);
+            (self.environment.carrier_network).send_audio(arrives_at, leg, bytes, audio);
         }
         receivers.iter().any(Option::is_some)
     }

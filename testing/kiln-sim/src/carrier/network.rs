@@ -1,7 +1,7 @@
 //! The network between the carrier and the gateways, which the cluster's partitions do not affect.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use kiln_bench::interruptions::Interruptions;
 use kiln_bench::transport::CarrierPath;
 use kiln_client::CallCredentials;
 use kiln_gateway::core::{LegId, LegOutcome};
-use kiln_protocol::{Timestamp, ZONE_COUNT};
+use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -77,8 +77,8 @@ pub(crate) struct CarrierNetwork {
     losses: Vec<Range<Duration>>,
     reorderings: Vec<Range<Duration>>,
     last_audio_at: Timestamp,
-    /// By gateway host, the RTP packets that `losses` have discarded.
-    pub lost_packet_counts: BTreeMap<IpAddr, u64>,
+    /// The audio of the RTP packets that `losses` have discarded.
+    pub lost_frames: Vec<Audio>,
 }
 
 pub(crate) fn get_gateway_address(gateway: u32) -> SocketAddr {
@@ -132,16 +132,15 @@ impl CarrierNetwork {
         self.requests[leg.gateway as usize].insert((arrives_at, self.counter), (leg, request));
     }
 
-    /// Sends a packet with a caller's frame, which the network may lose or reorder.
-    pub fn send_audio(&mut self, arrives_at: Timestamp, leg: Leg, packet: Vec<u8>) {
+    /// Sends a `packet` with the caller's `audio`, which the network may lose or reorder.
+    pub fn send_audio(&mut self, arrives_at: Timestamp, leg: Leg, packet: Vec<u8>, audio: &Audio) {
         let find_length = |periods: &[Range<Duration>]| {
             let mut periods = periods.iter();
             let period = periods.find(|period| period.contains(&(arrives_at - Timestamp::ZERO)))?;
             Some(period.end - period.start)
         };
         if find_length(&self.losses).is_some() {
-            let host = get_gateway_address(leg.gateway).ip();
-            *self.lost_packet_counts.entry(host).or_default() += 1;
+            self.lost_frames.push(*audio);
         } else {
             let delay = find_length(&self.reorderings).unwrap_or_default();
             self.last_audio_at = self.last_audio_at.max(arrives_at + delay);
