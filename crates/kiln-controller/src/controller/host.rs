@@ -46,7 +46,11 @@ impl Controller {
         }
         self.admission.reservations.release_slot(index);
         self.scheduler.remove_call(index, self.context.now);
-        self.writer.release_call(self.calls.remove(index).handle);
+        let handle = self.calls.remove(index).handle;
+        if self.drain.is_some() {
+            self.writer.broadcast_call_audio(handle);
+        }
+        self.writer.release_call(handle);
         Removed
     }
 

@@ -243,8 +243,9 @@ impl Writer {
         });
     }
 
-    /// Sends all of a call's unarchived audio to every replica, ahead of its close record.
-    pub(super) fn broadcast_call_audio(&mut self, handle: CallHandle) {
+    /// Sends all of a call's unarchived audio to every replica, because this writer will not
+    /// repeat it: the call closes, or the process is about to release it and exit.
+    pub fn broadcast_call_audio(&mut self, handle: CallHandle) {
         let call = &mut self.calls[handle.index()];
         let unattached_frames = call
             .tail

@@ -138,3 +138,36 @@ fn loss_of_the_writers_zone_loses_only_the_audio_that_it_has_not_sent() {
         );
     }
 }
+
+/// Restarts a replica, lets the writer exit 2 s later, and counts the agent frames that are lost.
+fn count_frames_lost_at_exit(seed: u64, is_broadcast: bool) -> usize {
+    let mut cluster = Cluster::start(seed);
+    let (owner, call_id) = cluster.start_call(2_000);
+    cluster.stop_replica(seed as usize % 3);
+    cluster.start_node(seed as usize % 3);
+    cluster.wait_until_ready();
+    cluster.stream_entries(&[owner], 2_000);
+    if is_broadcast {
+        let writer = cluster.writers.get_mut(&owner.0).unwrap();
+        writer.broadcast_call_audio(owner.1);
+    }
+    cluster.run_for(300);
+    cluster.kill_node(owner.0, true);
+    let claim = cluster.build_resume(call_id, 0, 1);
+    let owner = cluster.take_over(WRITERS[2], call_id, claim).unwrap();
+    cluster.stream_entries(&[owner], 1_000);
+    cluster.finish_call(owner);
+    let log = cluster.read_archived_call(call_id);
+    cluster.list_lost_agent_frames(&log).len()
+}
+
+#[test]
+fn broadcast_before_a_writers_exit_restores_the_audio_of_a_restarted_uploader() {
+    let count_lost_frames = |is_broadcast| -> usize {
+        (0..24)
+            .map(|seed| count_frames_lost_at_exit(seed, is_broadcast))
+            .sum()
+    };
+    assert!(count_lost_frames(false) > 0);
+    assert_eq!(count_lost_frames(true), 0);
+}
