@@ -52,3 +52,12 @@ Such a gateway also claimed callbacks that it could not place, which delayed the
 | 1,000 admitted calls | 0.49 | Not measured |
 
 With callbacks, all 112 callers shed by `cpu-shortage` over SIP, and all 222 by `disk-shortage` over Twilio, were served again.
+
+| `callback-faults`, 200 calls | SIP | Twilio (the generator was late) |
+|---|---|---|
+| Promised callbacks that were served | 310 of 310 | 283 of 283 |
+| People settled | 580 of 582 | 551 of 551 |
+| Overtaking, p90 and most | 0.2 s, 68 s | 0.3 s, 3.7 s |
+
+An earlier SIP run logged another line's audio in one call, and dropped it. The inferred cause is a callback that was answered after its gateway's
+failure, and sent to a reassigned port from the benchmark's shared socket. The benchmark now avoids that route. It was not reproduced.

@@ -22,6 +22,8 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while the queue is empty or the archive fails.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// This many consecutive failed polls log a warning. A new cluster's gateways start before its archive exists.
+const WARNING_FAILURE_COUNT: u64 = 3;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 /// The callbacks without an attempt that each poll reads, beyond those of one second.
 const LOOKAHEAD_COUNT: usize = 256;
@@ -160,17 +162,16 @@ impl Overflow {
             return;
         };
         let read_count = LOOKAHEAD_COUNT + callbacks.settings.max_calls_per_s as usize;
-        let (mut planner, mut swept_at, mut has_failed) =
-            (Planner::default(), Instant::now(), false);
+        let (mut planner, mut swept_at, mut failure_count) =
+            (Planner::default(), Instant::now(), 0_u64);
         loop {
             let result = callbacks
                 .run_request(REQUEST_TIMEOUT, move |archive| {
                     archive.read_callback_queue(read_count)
                 })
                 .await;
-            if let (false, Err(error)) =
-                (std::mem::replace(&mut has_failed, result.is_err()), &result)
-            {
+            failure_count = (failure_count + 1) * u64::from(result.is_err());
+            if let (WARNING_FAILURE_COUNT, Err(error)) = (failure_count, &result) {
                 tracing::warn!("cannot read the callbacks: {error:#}");
             }
             let gateway_names = self.link.list_live_gateways();
