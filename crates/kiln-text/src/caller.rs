@@ -148,6 +148,11 @@ impl Player {
         match line {
             Line::Turn { turn, .. }
                 if name.is_none() && self.conversation.continues_held_turn(turn) => {}
+            // It interrupts the reply to the previous line, so she answers nothing before it.
+            Line::Turn {
+                turn: Turn::Interruption(..),
+                ..
+            } if name.is_none() => self.hear_events(),
             Line::Turn {
                 turn: Turn::InHold(_),
                 ..

@@ -121,10 +121,11 @@ impl Conversation {
     }
 
     /// Plays `turn`, and every step and tool that follows from it. A hold stays open.
+    /// An interruption of a hold's announcement is a turn in that hold.
     pub async fn play_turn(&mut self, mut turn: &Turn) -> Result<()> {
         if self.continues_held_turn(turn) {
             return self.continue_held_turn(turn).await;
-        } else if !matches!(turn, Turn::InHold(_)) {
+        } else if !matches!(turn, Turn::InHold(_) | Turn::Interruption(..)) {
             self.finish_hold().await?;
         }
         self.finish_held_turn().await?;
