@@ -379,21 +379,29 @@ fn open_call_whose_lookup_of_the_policy_is_being_retried_needs_a_review() {
     let action = directory.read_json("actions list")["actions"][0].clone();
     let script = "caller_number = '+15550109999'\n[[turn]]\npress = '4821930775'";
     fs::write(directory.0.path().join("redial.toml"), script).unwrap();
-    let mut redial_id = String::new();
+    let read_newest_call_id = || directory.read_json("calls list")["calls"][0]["id"].clone();
+    let mut redial = directory.spawn_command("call redial.toml");
+    // The lookup fails before the call ends, so its state is read during the call.
     wait_until(|| {
-        directory.run_command("call redial.toml");
-        redial_id = directory.read_json("calls list")["calls"][0]["id"]
-            .as_str()
-            .unwrap()
-            .to_owned();
-        directory.read_json(&format!("calls show {redial_id}"))["actions"][0]["state"] == "running"
+        if redial.try_wait().unwrap().is_some() {
+            redial = directory.spawn_command("call redial.toml");
+        }
+        let command = format!("calls show {}", read_newest_call_id().as_str().unwrap());
+        directory.read_json(&command)["actions"][0]["state"] == "running"
     });
+    let redial_id = read_newest_call_id();
     let command = format!(
         "actions resolve {} --execute --operator=test --verified-unapplied",
         action["id"].as_str().unwrap()
     );
-    let output = read_incomplete_output(&directory, &command);
-    assert!(output.contains(&redial_id), "{output}");
+    let output_during_lookup = read_incomplete_output(&directory, &command);
+    redial.wait().unwrap();
+    for output in [
+        output_during_lookup,
+        read_incomplete_output(&directory, &command),
+    ] {
+        assert!(output.contains(redial_id.as_str().unwrap()), "{output}");
+    }
 }
 
 #[test]
