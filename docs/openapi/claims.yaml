@@ -125,7 +125,7 @@ paths:
   /v1/reports:
     post:
       operationId: file_report
-      summary: Give a handler a loss that the caller reported while your system did not answer. Accept any policy number, and open no claim.
+      summary: Give a handler a loss that the caller reported while your system did not answer, or whose confirmation the call's end interrupted. Accept any policy number, and open no claim.
       description: It can arrive hours after the call. The call's notes have the same Kiln-Call-Id. The loss may have a claim by then.
       parameters: *parameters
       requestBody:

@@ -143,7 +143,8 @@ pub struct NewClaim {
     pub distinct_from: Vec<String>,
 }
 
-/// A loss that the caller reported while the claims system did not answer. A handler checks it, and it opens no claim.
+/// A loss that the caller reported while the claims system did not answer, or whose confirmation the
+/// call's end interrupted. A handler checks it, and it opens no claim.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// Ten digits. The policy may not exist, or may be someone else's.

@@ -118,6 +118,7 @@ impl Step<'_> {
         let is_referral = self.state.interruption == Some(Interruption::Emergency)
             && self.output.consent.is_none();
         let reply = if self.input.is_closing() {
+            self.output.actions.extend(self.build_closing_report());
             // The lookup shows operators and the executor which policy the last words are about.
             if matches!(self.state.requests.first(), Some(Request::Policy(_))) {
                 self.serve_requests();
@@ -245,9 +246,10 @@ impl Step<'_> {
     }
 
     fn attach_plan(self, mut reply: Reply) -> Reply {
-        let closing_notes = self.build_notes(NoteKind::Detail, &self.state.transcript);
+        let mut closing_actions = self.build_notes(NoteKind::Detail, &self.state.transcript);
+        closing_actions.extend(self.build_closing_report());
         let (state, output) = (self.state, self.output);
-        reply = closing_notes
+        reply = closing_actions
             .into_iter()
             .fold(reply.accept_last_words(), Reply::with_closing_action);
         reply = output.actions.into_iter().fold(reply, Reply::with_action);

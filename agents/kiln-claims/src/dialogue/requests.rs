@@ -1,6 +1,6 @@
 //! Serves the queued requests in order, until one needs the caller or the claims system.
 
-use kiln_agent::Ending;
+use kiln_agent::{Action, Ending};
 
 use super::limits::MAX_CODE_ATTEMPT_COUNT;
 use super::notes::append_text;
@@ -8,6 +8,9 @@ use super::state::{Confirmation, KnownClaim, Notice, Phase, Request};
 use super::{Step, build_action};
 use crate::api::{ClaimQuery, Operation, Report};
 use crate::language::Text;
+
+/// Precedes the description in a report that replaces a claim.
+const UNOPENED_CLAIM_MARKER: &str = "[no claim was opened: the call ended during its confirmation]";
 
 impl Step<'_> {
     /// Enters the phase that the first open request needs, and returns how the reply ends the call.
@@ -111,14 +114,38 @@ impl Step<'_> {
     /// A report has no consequence before a handler has read it, so it needs no confirmation.
     fn file_report(&mut self, description: String) {
         append_text(&mut self.state.submitted_description, &description);
+        self.output.actions.push(self.build_report(description));
+        self.add_notice(Notice::Text(Text::ReportFiled));
+    }
+
+    fn build_report(&self, description: String) -> Action {
         let report = Report {
             policy_number: self.state.policy_number.clone(),
             caller_number: self.input.caller_number.clone(),
             description,
         };
-        let action = build_action(Operation::FileReport, &report);
-        self.output.actions.push(action.in_background());
-        self.add_notice(Notice::Text(Text::ReportFiled));
+        build_action(Operation::FileReport, &report).in_background()
+    }
+
+    /// Builds the report to file if the call ends during a claim's confirmation or its hold.
+    /// The caller may have said yes, in a turn that the line's end truncated or lost.
+    pub(super) fn build_closing_report(&self) -> Option<Action> {
+        let (Phase::Confirmation(Confirmation::Claim) | Phase::Hold(Confirmation::Claim)) =
+            self.state.phase
+        else {
+            return None;
+        };
+        let loss = self
+            .state
+            .requests
+            .iter()
+            .find_map(|request| match request {
+                Request::Claim(loss) => Some(loss),
+                _ => None,
+            })?;
+        let mut description = UNOPENED_CLAIM_MARKER.to_owned();
+        append_text(&mut description, loss);
+        Some(self.build_report(description))
     }
 
     fn build_claim_query(&self, index: usize) -> ClaimQuery {

@@ -140,6 +140,39 @@ fn last_words_have_no_consequence_and_reach_a_note() {
 }
 
 #[test]
+fn hang_up_during_a_confirmation_opens_the_claim_or_files_one_report() {
+    // The turns after the loss, the last words if a closing step runs, and the claims and reports.
+    let cases: [(&[&str], Option<&str>, [usize; 2]); 9] = [
+        (&["yes"], Some(""), [1, 0]),
+        (&["yes"], Some("thank you"), [1, 0]),
+        (&["yes"], Some("thank you very"), [0, 1]),
+        (&["yes"], Some("it was last <unk>"), [0, 1]),
+        (&["yes"], None, [0, 1]),
+        (&[], Some("yes thanks bye"), [0, 1]),
+        (&[], None, [0, 1]),
+        (&["yes it was last night"], None, [0, 1]),
+        (&["no"], None, [0, 0]),
+    ];
+    for (turns, last_words, expected) in cases {
+        let mut call = Conversation::new().play_turns(&[POLICY_WORDS, "a pipe burst"]);
+        for turn in turns {
+            call.run_single_step(Trigger::Speech, turn);
+        }
+        if let Some(text) = last_words {
+            (call.input.has_gap, call.input.is_closing) = (!text.is_empty(), Some(true));
+            call.run_step(Trigger::ActionResult, text);
+        }
+        let actions = call.plan.actions.iter().chain(&call.plan.closing_actions);
+        let counts = ["open_claim", "file_report"].map(|tool| {
+            (actions.clone())
+                .filter(|action| action.tool == tool && action.arguments.contains("a pipe burst"))
+                .count()
+        });
+        assert_eq!(counts, expected, "{turns:?}, {last_words:?}");
+    }
+}
+
+#[test]
 fn third_unclear_answer_drops_the_request_and_says_so() {
     let notices = [
         "not opened a claim",
