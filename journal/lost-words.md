@@ -51,6 +51,21 @@ At `df66a7bb`, with a frozen zone, the valid generators had 84 `talk_overs`, 6 `
 
 A stress seed also showed a real loss of 77 frames: a copy that had delivered only fillers was marked as transcoded, and its backlog discarded.
 
+## A review of the checker's changes
+
+A second model asked of each wider rule whether it can hide a fault of Kiln's.
+
+| Rule | Could hide | Now |
+|---|---|---|
+| A start is judged by the newest frame read | A gateway that resumes, reads part of its backlog and starts; any lag under 60 ms; any delay on Twilio | The gateway's pauses, and at least 60 ms, are subtracted |
+| A divided word may be `<unk>` | A failure to give the recognizer the logged part as context | Removed, so the two seeds above are Kiln's failures |
+| Frames that cross a hang-up | Any number of holes, after one slow frame | Only within 500 ms of the last logged frame |
+| Lost agent packets are no restart | Packets that the gateway skipped | Only with a network |
+| Packet counters reconcile a call's ends and moves | As many frames as other lost packets | The simulation matches each frame. The benchmark has only totals |
+| A rejected lookup needs no ledger entry | An invented answer | Only its timeout, which is counted. The checker cannot tell whether a fault caused that |
+| Reordering by at most 120 ms | The first unsolved case below | 300 ms again |
+| 40 ms lost at a word's end; a source without frames | Nothing: she heard the word, and the frames still need a gateway's fault | Kept |
+
 ## Not solved
 
 - A word in packets that are reordered by over 200 ms has no transcript, and the agent may not ask again (1 of 1,200 seeds with reordering of up to 300 ms). The checker now reports that.

@@ -45,3 +45,13 @@ Clean parts of several holds cannot be added up, because an objection is said on
 
 The hold's rules for loss did not change. In the 120 s of `weak-lines`, a third as many callers now reach an approval, and later. 43 of the 53 unpaid ones were still on the line when the run ended.
 About half had talked over the repeated question, which now costs a confirmation of 10 s on the same lossy line.
+
+**Over SIP.** Those figures are of native clients. Full-length runs of `kiln bench` at 120 calls, with seeds from 1 on a busy machine, paid these of their approvals:
+
+| Build | Native, three seeds | SIP, three seeds |
+|---|---|---|
+| `e43f86a1`, two seeds | | 65 of 69 |
+| `4e9e2e43` | 53 of 66 | 31 of 54 |
+| `501df722` (one SIP seed on `8f2a2954`) | 47 of 52 | 31 of 50 |
+
+So the SIP share fell between the first two, which was not bisected. Most unpaid approvals were parked when the run ended.
