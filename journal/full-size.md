@@ -186,8 +186,37 @@ What remains is mostly the log:
 
 | Finding | Evidence |
 |---|---|
-| Slow acknowledgements expire the gateways' leases, which mutes durable audio | The fence held audio 400 times a second before the fault, and 15,000 times in it and for 40 s after. With two replicas, the slower one sets the pace |
+| Slow acknowledgements expire the gateways' leases, which mutes durable audio. The next run shows that this is a small part | The fence held audio 400 times a second before the fault, and 15,000 times in it and for 40 s after. With two replicas, the slower one sets the pace |
 | A slow archive keeps a returned replica out | One stand-in for S3 shared its machine with the claims system. The two groups that used it never freed their journals (6 GB), their returned replicas rejected 3.3 million runs each, and one group had 36 of the 43 drops on all generators |
 | `tts` needs 115% of the surviving slots | 85,000 deferrals in 20 s |
 | The zone's return moves calls again | 713 changes of gateway, and 31,000 failed takeovers |
 | Each worker recomputes its controllers when a zone falls silent | Workers waited 3.6 cores for a core |
+
+## On noisier hosts, at `f18ea6e3`
+
+**Question.** With balanced uploads, an archive stand-in of its own, shedding and cheaper takeovers, does the zone's loss drop no call?
+
+`silent-zone-loss` on 251 machines: 24 log replicas, 5 cores for each host of workers, 10 stand-ins for S3 and a machine for the claims system.
+Hosts stole 10-14% at the median, and the floor of stutter was three times that of the previous run. **The run is invalid**: 18 of 80 generators
+were late or dropped packets, and the figures include them.
+
+| | Goal | Measured | At `df66a7bb` |
+|---|---|---|---|
+| Dropped calls; shed calls | 0 | **100** of 44,231; 0 | 38 |
+| p90 by 10 s before the fault; in it; after it, in ms | 660; 1,000; 660 | 732, 780; **2,167, 1,248, 1,339**; 972, 976, 986, 922 | 671, 694; 2,247, 1,200, 1,210; 2,290, 883, 994, 779 |
+| Dead air after the fault: p50, p99 in s | 1, 3 | **1.6, 4.4** | 1.6, 4.4 |
+| Surviving gateways' calls: least, median, most | Most 1,080 | 84, 892, **1,495** | 358, 838, 1,205 |
+| Stutter outside the fault; its floor | 5% | **25.9%**; 10.4% | 15.7%; 3.5% |
+| Approvals paid during the run | 98% | 98.7% | 79% |
+| `frames_lost`, `stale_audio`, `talk_overs`, `actions_uncommitted` | 0 | **4,438, 1, 30, 1** | 165, 7, 103, 0 on all generators |
+
+**Answer.** No. The log now keeps up, and the zone's return no longer doubles p90. The spread of calls is the limit:
+
+| Finding | Evidence |
+|---|---|
+| Placement by measured limits piles calls on the fastest hosts | Before the fault, controllers had 377 to 1,750 calls. 30 s after the return, a survivor still had 1,450 calls and the median gateway 130 |
+| A gateway's budget does not see its host's network path | Gateways with over 1,000 calls advertised up to 1,800 |
+| **The lease was a wrong guess** | It began 8% of the fence's holds, and an unjudged sound 2%. The rest follow the gateways' own pauses and long iterations, after which audio also waits until the input has been read and the uplinks are sent |
+
+The payout's caller heard "5000" whole and 14 of the 18 frames of "pounds"; the other four never arrived. The checker allows two. The `frames_lost` are not
+traced. Invalid generators, whose own dropped packets cannot be reconciled, had all but one of them in the previous run.
