@@ -218,5 +218,5 @@ were late or dropped packets, and the figures include them.
 | A gateway's budget does not see its host's network path | Gateways with over 1,000 calls advertised up to 1,800 |
 | **The lease was a wrong guess** | It began 8% of the fence's holds, and an unjudged sound 2%. The rest follow the gateways' own pauses and long iterations, after which audio also waits until the input has been read and the uplinks are sent |
 
-The payout's caller heard "5000" whole and 14 of the 18 frames of "pounds"; the other four never arrived. The checker allows two. The `frames_lost` are not
+The payout's caller heard "5000" whole and 14 of the 18 frames of "pounds"; the other four never arrived, and the checker allows two. She then keyed 5000 herself, so the payout was right. The `frames_lost` are not
 traced. Invalid generators, whose own dropped packets cannot be reconciled, had all but one of them in the previous run.
