@@ -55,3 +55,4 @@ The plan was to let committed turns displace guesses and hedges. With one zone's
 The existing rules already remove nearly all such work: what remains is 1% of the slot time. Committed replies alone need 105% of the
 remaining slots, and 120% with the confirmations. Serving first clauses first would only turn late replies into stutter, so it was not
 built. `silent-zone-loss` on SIP had a p90 of 2,138 ms in the fault. A p90 of 1 s needs `tts` under two thirds busy, or fewer calls.
+[It was built later](pool-shortage.md), and does trade late replies for pauses.
