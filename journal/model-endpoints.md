@@ -25,10 +25,11 @@ A mock server with 12 slots and a first token after 400 ms, and 120 callers who 
 | Unloaded | 16 | 0 | 812, 991 |
 | `max_concurrency = 12`, 1.5 standard deviations free | 62 | 0 | 819, 1,111 |
 | The same, 2 standard deviations | 57 | 0 | 828, 1,123 |
+| The same for 150 s; beside it, 55 calls on a server without a limit | 58; 55 | 0 | 804, 1,074; 765, 972 |
 | No `max_concurrency` | 102 | 218 | 1,439, 2,830 |
 | The same, with `Retry-After: 1` | 98 | 204 | 2,596, 3,375 |
 
-No turn went unanswered. The goal was a p90 within 10% of the unloaded one, and it is 13% above.
+No turn went unanswered. The goal was a p90 within 10% of the unloaded one, and it is 10.5% above in the longer pair of runs.
 
 **An unknown limit is found too late.** Calls are admitted before their load appears, and an excess of under a half is not shed.
 They stay slow until enough have ended, so a server with a limit needs `max_concurrency`.

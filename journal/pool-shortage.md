@@ -65,3 +65,9 @@ That is about 3,900 a second for 1,460 calls. Each worker is a process with its 
 | `limited-endpoints`: `reasoning` at a half | 1,000; 500; 464, then 534 | 854 | 0 | About 15 s |
 
 A pool between two thirds of the need and all of it sheds nobody, and stays slow until calls have ended. With `reasoning` near that edge, p90 was 1,563 ms.
+
+## Without a fault
+
+`peak` with 2,000 calls refused none, at a p90 of 648 ms with `tts` 76% busy. `cancellation-storm` refused none either, where it had refused 5%,
+but its p90 rose from 713 ms at `4e9e2e43` to 744 (goal 670). The first words come 25 ms later there, and a turn makes 7% more `reasoning` requests before hedges.
+The cause was not found: the earlier deferral and hedge limits gave 738 ms, and the earlier ranking of full workers 741. The dialogue changed in the same period.
