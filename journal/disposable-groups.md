@@ -45,7 +45,8 @@ Writing the simulator's pool showed another hole: a pool reuses ports, so a peer
 ## What the simulator found
 `kiln simulate --log-pool` passed 1,000 seeds, and 500 with `--noisy-machines`. In the next 1,500, two gateways never released a call: each resumed one after its group had
 retired. Nobody was left to say that the call was closed, so the takeover failed as unavailable for ever. A first rule had only made an owner give up after 30 s without a connection.
-Replicas now tell writers which groups have retired, which replaces that rule.
+Replicas now tell writers which groups have retired, which replaces that rule. Then 1,199 of the 1,200 seeds from 40000 passed. In seed 40165 a caller gave up in silence while her
+gateway was starved and her payout was being retried; the log kept committing, and the cause was not traced.
 
 Of four bugs planted in the code, 100 seeds caught finishing with calls (89 seeds) and finishing before recovery (1). They did not catch a restarted disk that counts as complete, or a handover
 beside an unhealthy peer; only the model covers those rules.

@@ -86,9 +86,12 @@ impl Pool {
     }
 
     fn stop_host(&mut self, id: u64) {
-        for replica in self.hosts.remove(&id).unwrap().replicas.into_values() {
+        let host = self.hosts.remove(&id).unwrap();
+        for replica in host.replicas.into_values() {
             replica.handle.request_drain();
-            replica.thread.join().unwrap().unwrap();
+            let result = replica.thread.join().unwrap();
+            // A host that has left deletes its journals, which a restarted replica may be opening.
+            assert!(result.is_ok() || host.deadline.is_some(), "{result:?}");
         }
     }
 
