@@ -21,7 +21,7 @@ const FIRST_CALLS_SHARE: f64 = 0.25;
 /// Overloaded calls pause together, and a quiet moment must not admit more of them.
 const RECOVERY_DURATION: Duration = Duration::from_secs(12);
 /// Below this saturation the capacity itself has returned, and that time passes faster by the factor.
-const RECOVERED_SATURATION: f64 = 0.5;
+const RECOVERED_SATURATION: f64 = 0.7;
 const RECOVERED_SPEED: f64 = 6.0;
 /// This many calls use too little of a node's CPU or disk for their refusal to help the others.
 pub const MIN_NODE_LIMIT: u32 = 64;

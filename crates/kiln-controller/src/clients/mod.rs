@@ -168,7 +168,11 @@ impl Clients {
             .filter(|(_, client)| client.has_calls())
             .count();
         let idle_count = self.connections.len() - active_count;
-        let intervals = Intervals::new(active_count as u32, idle_count as u32);
+        let mut intervals = Intervals::new(active_count as u32, idle_count as u32);
+        if status.is_overloaded() {
+            // Larger batches make each call cheaper.
+            intervals.batch = Some(intervals::HEARTBEAT_INTERVAL);
+        }
         for (_, client) in &mut self.connections {
             if client.flush_at <= now {
                 client.flush_batch(status, intervals, now, outputs);

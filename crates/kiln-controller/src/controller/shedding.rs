@@ -21,8 +21,6 @@ use super::table::HostedCall;
 
 /// The share of a capacity that calls keep. The rest drains the queue and absorbs bursts.
 const KEPT_SHARE: f64 = 0.9;
-/// The same for CPU, whose larger batches make a call cheaper than it was.
-const KEPT_CPU_SHARE: f64 = 0.98;
 /// A client that sends this many frames after its call was shed does not retain them.
 const MAX_DEFERRED_FRAME_COUNT: usize = 500;
 /// No backlog is requested while this many wait for the log.
@@ -149,8 +147,7 @@ impl Controller {
             return;
         }
         let is_cpu = resource == Resource::ControllerCpu;
-        let kept_share = if is_cpu { KEPT_CPU_SHARE } else { KEPT_SHARE };
-        let excess_count = indexes.len() - (kept_share * f64::from(capacity)).ceil() as usize;
+        let excess_count = indexes.len() - (KEPT_SHARE * f64::from(capacity)).ceil() as usize;
         indexes.retain(|index| {
             let hosted = &self.calls[*index];
             hosted.call.as_deref().is_some_and(Call::can_shed)

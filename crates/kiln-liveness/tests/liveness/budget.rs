@@ -11,7 +11,7 @@ fn limit_ignores_a_stall_falls_at_once_and_recovers_in_seconds() {
         (12, 0.5, 2000),
         (4, 1.25, 1333),
         (8, 1.25, 800),
-        (12, 0.5, 982),
+        (12, 0.5, 1309),
         (60, 0.5, 2000),
         (60, 0.1, u32::MAX),
     ] {

@@ -233,7 +233,7 @@ fn node_with_cpu_for_fewer_calls_than_the_minimum_limit_refuses_the_rest() {
 fn limit_rises_again_once_the_busy_samples_end() {
     let mut limit = CpuBudget::new(MEDIA_PLAN);
     record_run_shares(&mut limit, 800, &[0.8; 12]);
-    assert!(record_run_shares(&mut limit, 800, &[0.4; 20]) < 950);
+    assert!(record_run_shares(&mut limit, 800, &[0.55; 20]) < 1050);
     assert!(record_run_shares(&mut limit, 800, &[0.4; 40]) >= 1400);
 }
 

@@ -113,13 +113,18 @@ impl Disk {
         self.addresses.push_blob(location);
     }
 
-    /// Whether the journal has room for an append that no vote needs.
+    /// Whether the journal has the room and the time for an append that no vote needs.
     pub fn has_spare_capacity(&self) -> bool {
         let usage = self.journals.usage();
-        !usage.is_over_limit() && usage.backlog_bytes < usage.max_backlog_bytes / 32
+        !usage.is_over_limit()
+            && usage.backlog_bytes
+                < self
+                    .latency
+                    .compute_spare_bytes()
+                    .min(usage.max_backlog_bytes / 32)
     }
 
-    /// Appends a copy of `bytes` that a replay does not apply, unless the journal is full.
+    /// Appends a copy of `bytes` that a replay does not apply, unless the journal is full or that would delay votes.
     pub fn spill(&mut self, bytes: &[u8]) -> Option<Extents> {
         self.has_spare_capacity().then(|| {
             let location = self.append_blob(&[&[SPILL_TAG], bytes]);

@@ -9,6 +9,9 @@ const MIN_SIZE_RATIO: f64 = 1.5;
 /// The weight of one estimate that is above the average, and of one that is below.
 const RISE_WEIGHT: f64 = 0.5;
 const FALL_WEIGHT: f64 = 0.25;
+/// What appends that no vote needs may add to a sync, and the bytes that they always may.
+const MAX_SPARE_DELAY: Duration = Duration::from_millis(80);
+const MIN_SPARE_BYTES: u64 = 64 << 10;
 
 /// Fits `duration = latency + bytes / bandwidth` to consecutive syncs.
 #[derive(Default)]
@@ -49,6 +52,14 @@ impl SyncLatency {
             } else {
                 FALL_WEIGHT
             };
+    }
+
+    /// Returns how many unsynced bytes would add [`MAX_SPARE_DELAY`] to a sync, at the last one's rate.
+    pub fn compute_spare_bytes(&self) -> u64 {
+        let (byte_count, duration_s) = self.previous;
+        let bytes_per_s = byte_count.max(1.0) / duration_s;
+        ((bytes_per_s * (MAX_SPARE_DELAY.as_secs_f64() + 3.0 * self.latency_s)) as u64)
+            .max(MIN_SPARE_BYTES)
     }
 
     pub fn get_latency(&self) -> Duration {

@@ -126,7 +126,7 @@ impl Writer {
         let call = &mut self.calls[key.handle.index()];
         let group = &mut self.groups[usize::from(call.group_index)];
         if let Some(tail) = &mut call.tail {
-            group.window.record_entries(tail.count_unsent_entries());
+            group.window.record_frames(|| tail.count_unsent_frames());
             tail.encode_unsent(key, &mut group.batch, self.now);
         }
         if group.batch.is_full() {

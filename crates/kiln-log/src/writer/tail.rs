@@ -100,6 +100,16 @@ impl Tail {
         self.sent_count.map_or(0, |count| self.end_count - count)
     }
 
+    pub fn count_unsent_frames(&self) -> u32 {
+        let first_index = self.sent_count.unwrap_or(self.end_count);
+        let records = self
+            .records
+            .iter()
+            .rev()
+            .take_while(|record| record.0 >= first_index);
+        self.count_unsent_entries() - records.count() as u32
+    }
+
     pub fn has_unsent_entries(&self) -> bool {
         self.sent_count < Some(self.end_count)
     }

@@ -29,14 +29,15 @@ const MIN_ROUND_COUNT: u32 = 5;
 const MIN_DELAY_RATIO: f64 = 0.8;
 /// Only if no round trip outlasted a gateway's lease, so that the oldest calls were served.
 const MAX_DELAY: Duration = PLAYOUT_LEASE;
-/// And only once it has fallen this far behind the calls, so that a slight shortage needs a longer proof.
+/// And only once it has fallen this far behind the calls, divided by the measurements in a row. So a slight
+/// shortage needs a longer proof, although it starves its few calls completely.
 const MIN_DEFICIT: Duration = Duration::from_millis(600);
 
 /// A time in which the window was full.
 #[derive(Clone, Copy)]
 struct Measurement {
     started_at: Timestamp,
-    entry_count: u32,
+    frame_count: u32,
     round_count: u32,
     /// The sum of each round trip's ratio to the target.
     ratio_sum: f64,
@@ -63,6 +64,7 @@ pub(super) struct Window {
     measurement: Option<Measurement>,
     /// How far consecutive measurements have fallen behind the calls' appends.
     deficit_s: f64,
+    measurement_count: u32,
     capacity: Option<u32>,
     /// What background calls may send before the next round.
     background_bytes: f64,
@@ -123,34 +125,36 @@ impl Window {
                 return;
             }
             let served_count =
-                (FRAME_DURATION * measurement.entry_count).div_duration_f64(duration);
+                (FRAME_DURATION * measurement.frame_count).div_duration_f64(duration);
             let unserved_share = 1.0 - served_count / demand.call_count.max(1) as f64;
             self.deficit_s = (self.deficit_s + unserved_share * duration.as_secs_f64()).max(0.0);
+            self.measurement_count += 1;
             let mean_ratio = measurement.ratio_sum / f64::from(measurement.round_count);
             capacity = (mean_ratio >= MIN_DELAY_RATIO).then_some(served_count as u32);
         }
-        if capacity.is_none() {
-            self.deficit_s = 0.0;
+        if capacity.is_none() || self.deficit_s == 0.0 {
+            (self.deficit_s, self.measurement_count) = (0.0, 0);
         }
-        let min_deficit = MIN_DEFICIT + LATENCY_FACTOR * demand.latency;
+        let min_deficit =
+            MIN_DEFICIT / self.measurement_count.max(1) + LATENCY_FACTOR * demand.latency;
         self.capacity = capacity.take_if(|_| self.deficit_s >= min_deficit.as_secs_f64());
         if self.capacity.is_some() {
-            self.deficit_s = 0.0;
+            (self.deficit_s, self.measurement_count) = (0.0, 0);
         }
         // Nothing is sent while the batches in flight exceed a reduced window.
         let is_steady = is_served && self.round_started_at == now;
         self.measurement = is_steady.then_some(Measurement {
             started_at: now,
-            entry_count: 0,
+            frame_count: 0,
             round_count: 0,
             ratio_sum: 0.0,
         });
     }
 
     #[inline]
-    pub fn record_entries(&mut self, entry_count: u32) {
+    pub fn record_frames(&mut self, count_frames: impl FnOnce() -> u32) {
         if let Some(measurement) = &mut self.measurement {
-            measurement.entry_count += entry_count;
+            measurement.frame_count += count_frames();
         }
     }
 
@@ -226,7 +230,7 @@ mod tests {
                     {
                         (writer.waiting_count, byte_count) =
                             (writer.waiting_count - 1, byte_count + FRAME_BYTES);
-                        writer.window.record_entries(1);
+                        writer.window.record_frames(|| 1);
                     }
                     // Keepalives do not wait.
                     writer.batches.push_back((now, byte_count + 100));
