@@ -17,6 +17,9 @@ On loopback, with 1,200 SIP calls and nine controllers, a frame cost a controlle
 | A lost gateway's calls go only to gateways that already use their controller | Not built. A controller that had 900 calls of lost gateways would give its own gateways twice the mean load (counted). The intervals bound the cost of an even spread |
 | Controllers outside the gateway's zone | Not built. No call would be an orphan, but a zone's loss would hit 78% of the calls instead of 45% |
 
+With 36 gateways on loopback, a frame then cost 16.1 µs instead of 17.9, because those controllers had only 12 clients each before. At full size the loop
+was 55% busy with 1,450 calls instead of 88% with 1,650, but on quieter hosts, so the change's own gain is not isolated.
+
 ## Why moves fed on themselves
 
 | Rule | Effect at full size | Now |
@@ -24,7 +27,7 @@ On loopback, with 1,200 SIP calls and nine controllers, a frame cost a controlle
 | Calls left a late controller, or one with late audio, regardless of room | Each move made its target late | They move only into spare budget, and only while most controllers have some |
 | A stalled call or takeover left as a trial, and each quick one let four follow | The second takeover fenced the first | Deleted |
 | A failover went to the nodes that were healthy or stable at that instant | On noisy hosts, a few nodes took everything | It goes to every node that is heard |
-| Its weight was the headroom alone | Near the limit, or beside a default limit of 10,000, one node took everything | Weights have a floor, and limits a cap |
+| Its weight was the headroom alone | Near the limit, or beside a default limit of 10,000, one node took everything | Weights even out the call counts |
 | A gateway whose controllers were all late reported itself as slow | Its calls moved to other gateways | An overloaded controller's lateness does not count |
 | Calls were rebalanced at a difference of 0.2 | Noise in the limits moved 8,165 calls, and a returning zone would get a third of all | Only a lasting excess moves, or 2% a second of a nearly full controller |
 | A second report of an orphan went to another controller | Two adoptions competed | A controller gets two reports |
@@ -43,10 +46,21 @@ At full size, 14,076 takeovers followed the loss of the zone, one for each call 
 
 | Finding | Cause | Change |
 |---|---|---|
-| The fullest gateway had 1.44 times the mean | Limits were 360 to 1,900 before the fault and mostly 800 to 1,300 after it. A cap of 1.5 times the median weight let that noise through | A limit counts up to the median, or twice the node's calls. That run's figures then give about 1.2 (counted) |
+| The fullest gateway had 1.44 times the mean | Limits were 360 to 1,900 before the fault and mostly 800 to 1,300 after it. A cap of 1.5 times the median weight let that noise through | Call counts are evened out: see below |
 | After the zone's return, survivors stayed 65-100% busy beside idle controllers | A move needed an excess, and half of the others to have room | The gradual rule, which needs neither |
 | 900 calls on controllers with about 60% of the CPU that they needed caused 2,620 takeovers | A pass took longer than the timeout, so saturation looked like silence or like a lost quorum | Heartbeats inside a long pass, and no such move from a saturated controller: 319 takeovers, one for each orphan. Drops fell only from 527 to 357, because the CPU is still missing (one run each) |
 | A SIP call's invitation waited for a record that only a redirect needs, and for a resume from a silent gateway | | Both waits are gone. Not measured apart |
+
+**A wrong fix.** A limit was then trusted up to the median, or twice the node's calls. But reports arrive during a failover, so a gateway that had grown got
+more weight, and the next full-size run had 1.7 times the mean. Its hosts' networks also saturated at about 1,000 calls, which no limit showed.
+Now the weight is the distance to a common level, and a limit only stops a node. Replaying both runs' calls and limits, in three rounds of reports:
+
+| Rule | Fullest gateway over the mean, first run | Second run, which had about ten weak hosts |
+|---|---|---|
+| The median limit, or twice the calls | 1.45 | 2.01 |
+| A level of twice the mean | 1.11 | 1.31 |
+| A level of 1.75 times the mean (chosen) | 1.06 | 1.23 |
+| A level of 1.5 times the mean | 1.03 | 1.13, with one gateway at 1.6 times its limit |
 
 `silent-zone-loss` with 600 calls on six shared cores, while other programs kept the machine 90-100% busy. No run dropped a call or had a violation.
 Seed 9302 had a late generator.
@@ -64,6 +78,7 @@ Seed 9302 had a late generator.
   A filler starts after 400 ms. An earlier one would meet the figure, but delay the reply itself.
 - **Dead air at p99 is the protected pause.** If the gap takes a turn's last words, the transcript may end in "the" or inside a number, after which the agent must wait 4.1 s.
   Only a copy of the audio avoids that.
+- **Controllers with too little CPU shed calls.** With 900 calls and 19% of a core for what had needed about 30%, five runs ended 0 to 784 calls early, with 318 to 338 takeovers.
 - **A controller whose zone can send but not receive** is noticed after about 0.9 s (counted), because a replica first waits for two unanswered heartbeats.
 
 ## The lease

@@ -21,11 +21,12 @@ const CALLS_PER_GRADUAL_MOVE: u32 = 50;
 pub const MOVE_DELAY: Duration = Duration::from_secs(5);
 /// The headroom that a full node is drawn with, as a share of its limit.
 const MIN_HEADROOM_SHARE: f64 = 0.001;
-/// The same in a failover, whose calls may exceed all headroom and then spread by the limits.
-const MIN_FAILOVER_HEADROOM_SHARE: f64 = 0.2;
-/// A limit is an extrapolation, and thousands of calls are placed before the next report. So a
-/// failover trusts it only up to the median limit, or up to this multiple of the node's calls.
-const MAX_TRUSTED_GROWTH: u32 = 2;
+/// The same in a failover, whose calls may exceed all headroom.
+const MIN_FAILOVER_HEADROOM_SHARE: f64 = 0.1;
+/// A failover fills the nodes toward this multiple of their mean calls, as a zone's loss does.
+const FAILOVER_LEVEL: f64 = 1.75;
+/// A node can serve this multiple of its limit.
+const MAX_FAILOVER_RATIO: f64 = 1.25;
 
 /// The calls of a node, or of a set of nodes, and how many it can serve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -124,8 +125,8 @@ pub struct Candidate {
 /// Why a call needs a node.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
-    /// It is new. It goes to the healthiest nodes, and among those within [`LOAD_MARGIN`] of the
-    /// least loaded, to the ones with the best [`Affinity`].
+    /// It is new. It goes to the healthiest nodes, and among those whose calls are within
+    /// [`LOAD_MARGIN`] of the median limit above the fewest, to the ones with the best [`Affinity`].
     NewCall,
     /// Its node cannot serve it. It goes to any node that is heard, regardless of room.
     Failover,
@@ -136,7 +137,7 @@ pub enum Purpose {
     Rebalance(Load),
 }
 
-/// Draws the index of one of `candidates`, in proportion to their headroom.
+/// Draws the index of one of `candidates`, by weights that depend on `purpose`.
 /// Returns `None` if the call should stay where it is, or if every candidate is `Down`.
 pub fn place_call(
     purpose: Purpose,
@@ -175,40 +176,41 @@ pub fn place_call(
     Some(candidates[rng.sample(distribution)].index)
 }
 
-fn compute_weight(load: Load, min_share: f64) -> f64 {
-    f64::from(load.compute_headroom()).max(min_share * f64::from(load.limit.max(1)))
-}
-
 fn compute_headroom_weights(candidates: &[Candidate]) -> Vec<f64> {
-    let loads = candidates.iter().map(|candidate| candidate.load);
-    Vec::from_iter(loads.map(|load| compute_weight(load, MIN_HEADROOM_SHARE)))
+    let compute_weight = |Candidate { load, .. }: &Candidate| {
+        f64::from(load.compute_headroom()).max(MIN_HEADROOM_SHARE * f64::from(load.limit.max(1)))
+    };
+    candidates.iter().map(compute_weight).collect()
 }
 
 /// Returns the positive weights by which the nodes with `loads` share a lost node's calls.
+///
+/// They even out the call counts. A limit only stops a node, because it is an extrapolation from
+/// the CPU alone, and a host's network may saturate far below a high one.
 pub fn compute_failover_weights(loads: impl Iterator<Item = Load> + Clone) -> Vec<f64> {
-    let mut limits = Vec::from_iter(
-        loads
-            .clone()
-            .map(|load| load.limit)
-            .filter(|limit| *limit > 0),
-    );
-    let median_limit = match limits.len() {
-        0 => 0,
-        count => *limits.select_nth_unstable((count - 1) / 2).1,
-    };
-    Vec::from_iter(loads.map(|load| {
-        let trusted_limit = median_limit.max(load.call_count.saturating_mul(MAX_TRUSTED_GROWTH));
-        let limit = load.limit.min(trusted_limit);
-        compute_weight(Load { limit, ..load }, MIN_FAILOVER_HEADROOM_SHARE)
+    let total: Load = loads.clone().sum();
+    let level = 1.0 + FAILOVER_LEVEL * f64::from(total.call_count) / loads.clone().count() as f64;
+    Vec::from_iter(loads.map(|Load { call_count, limit }| {
+        let limit = f64::from(limit).max(MIN_HEADROOM_SHARE);
+        (level.min(MAX_FAILOVER_RATIO * limit) - f64::from(call_count))
+            .max(MIN_FAILOVER_HEADROOM_SHARE * level.min(limit))
     }))
 }
 
-/// A preferred node's weight is its room within the margin, so that a few of them stay level.
+/// New calls even out the call counts of the nodes that are not busy. A preferred node's weight is
+/// its room within the margin, so that a few of them stay level.
 fn compute_new_call_weights(candidates: &[Candidate]) -> Vec<f64> {
-    let ratios = candidates.iter().map(|other| other.load.compute_ratio());
-    let max_ratio = (ratios.fold(f64::INFINITY, f64::min) + LOAD_MARGIN).min(1.0);
+    let loads = candidates.iter().map(|other| other.load);
+    let open_loads =
+        loads.filter(|load| f64::from(load.call_count) < BUSY_RATIO * f64::from(load.limit));
+    let Some(min_call_count) = open_loads.map(|load| load.call_count).min() else {
+        return compute_headroom_weights(candidates);
+    };
+    let mut limits = Vec::from_iter(candidates.iter().map(|other| other.load.limit));
+    let median_limit = *limits.select_nth_unstable(candidates.len() / 2).1;
+    let level = f64::from(min_call_count) + LOAD_MARGIN * f64::from(median_limit.max(1));
     let compute_room = |Candidate { load, .. }: &Candidate| {
-        (max_ratio * f64::from(load.limit) - f64::from(load.call_count)).max(0.0)
+        (level.min(BUSY_RATIO * f64::from(load.limit)) - f64::from(load.call_count)).max(0.0)
     };
     let nodes_with_room = candidates.iter().filter(|other| compute_room(other) > 0.0);
     let Some(affinity) = nodes_with_room.map(|other| other.affinity).min() else {

@@ -31,8 +31,8 @@ fn calls_are_placed_by_health_headroom_and_zone() {
     use Purpose::*;
     let rebalance = Rebalance(build_load(2000));
     for (purpose, nodes, expected) in [
-        (Failover, [(Healthy, 400), (Healthy, 800)], [75, 25]),
-        (Failover, [(Healthy, 950), (Healthy, 2000)], [50, 50]),
+        (Failover, [(Healthy, 400), (Healthy, 800)], [70, 30]),
+        (Failover, [(Healthy, 950), (Healthy, 2000)], [75, 25]),
         (Failover, [(Healthy, 2000), (Slow, 0)], [100, 0]),
         (Failover, [(Down, 0), (Suspect, 0)], [0, 100]),
         (Failover, [(Down, 0), (Down, 0)], [0, 0]),
@@ -79,25 +79,40 @@ fn failover_spreads_although_few_nodes_are_healthy_or_one_reports_a_far_higher_l
     }
 }
 
-#[test]
-fn failover_trusts_a_high_limit_only_of_a_node_that_carries_half_of_it() {
-    for (call_count, expected_percentages) in [(500, 28..39), (2000, 61..72)] {
-        let candidates = [0, 1, 2].map(|index| Candidate {
+/// Places `call_count` calls on healthy nodes that report each call at once. Returns their calls.
+fn place_calls(purpose: Purpose, loads: &[(u32, u32)], call_count: usize) -> Vec<u32> {
+    let mut candidates = Vec::from_iter(loads.iter().enumerate().map(
+        |(index, &(call_count, limit))| Candidate {
             index,
             state: Healthy,
             accepts_moves: false,
             affinity: Affinity::None,
-            load: match index {
-                0 => Load {
-                    call_count,
-                    limit: 4000,
-                },
-                _ => build_load(500),
-            },
-        });
-        let mut rng = SmallRng::seed_from_u64(1);
-        let indexes = (0..1000).filter_map(|_| place_call(Purpose::Failover, candidates, &mut rng));
-        let percentage = indexes.filter(|index| *index == 0).count() / 10;
-        assert!(expected_percentages.contains(&percentage), "{percentage}");
+            load: Load { call_count, limit },
+        },
+    ));
+    let mut rng = SmallRng::seed_from_u64(1);
+    for _ in 0..call_count {
+        let index = place_call(purpose, candidates.iter().copied(), &mut rng).unwrap();
+        candidates[index].load.call_count += 1;
+    }
+    Vec::from_iter(candidates.iter().map(|candidate| candidate.load.call_count))
+}
+
+#[test]
+fn calls_even_out_whatever_the_limits_and_a_low_limit_stops_a_node() {
+    let loads = [
+        (420, 3600),
+        (420, 1400),
+        (220, 2800),
+        (220, 1400),
+        (40, 100),
+    ];
+    for purpose in [Purpose::Failover, Purpose::NewCall] {
+        let call_counts = place_calls(purpose, &loads, 2400);
+        let is_even = |count: &u32| (800..1000).contains(count);
+        assert!(
+            call_counts[..4].iter().all(is_even) && call_counts[4] < 140,
+            "{purpose:?} {call_counts:?}"
+        );
     }
 }
