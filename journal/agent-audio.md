@@ -25,6 +25,7 @@ The first two rows came from reasoning, the others from failing tests.
 | Two replicas upload the same frames, and the manifest names the part without the audio | A replica also keeps a part that adds no caller frame |
 | The uploader confirms, is cut off from its peers, and a peer writes the manifest | Every answering replica confirms, when it learns of the part |
 | A recovering replica misses the chunks, copies the closed call and writes the manifest | A closed call's chunks travel with its state |
+| A rolling restart stops the uploader, and then the writer before its timeout: 17 of 57 recordings lacked up to 3.5 s | A draining controller sends each call's chunks to all replicas, which left 4 of 56. A returning replica also copies the chunks of disconnected writers |
 | A slow shared disk defers uploads, so the fallback added 45% to its load | The writer holds chunks while uploads are deferred, for at most 30 s |
 
 The quorum protocol is unchanged, so its model is too. The loss of agent audio is no record, because the controller that could write one is

@@ -94,6 +94,14 @@ impl Replica {
         }
     }
 
+    /// Returns whether the writer of one of `chunks` is disconnected, and so cannot repeat it.
+    pub(super) fn has_orphaned_chunk(&self, chunks: &HeldChunks) -> bool {
+        chunks.0.iter().any(|chunk| {
+            (self.writers.iter_writer_ids())
+                .all(|(_, writer_id)| chunk.id.find_number(writer_id).is_none())
+        })
+    }
+
     /// Returns how long a writer waits for a chunk's part, or 0 if that would be in vain.
     pub(super) fn compute_agent_audio_timeout_ms(&self) -> u32 {
         let timeout_ms = self.settings.part_interval_ms * TIMEOUT_INTERVALS;

@@ -186,8 +186,12 @@ impl Replica {
             is_trusted,
             is_incomplete: Some(!is_trusted && !self.is_complete()),
             is_archived: self.archived_calls.contains(fetch.call_id),
-            chunks: (call.filter(|call| fetch.incarnation.is_none() || call.log.is_closed()))
-                .map(|call| call.chunks.encode()),
+            chunks: (call.filter(|call| {
+                fetch.incarnation.is_none()
+                    || call.log.is_closed()
+                    || self.has_orphaned_chunk(&call.chunks)
+            }))
+            .map(|call| call.chunks.encode()),
             open_turn: (call.zip(fetch.first_held_frame))
                 .and_then(|(call, end)| call.copy_open_turn(fetch.call_id, end)),
         };

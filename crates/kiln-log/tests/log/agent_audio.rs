@@ -171,3 +171,31 @@ fn broadcast_before_a_writers_exit_restores_the_audio_of_a_restarted_uploader() 
     assert!(count_lost_frames(false) > 0);
     assert_eq!(count_lost_frames(true), 0);
 }
+
+#[test]
+fn restarted_uploader_gets_the_audio_that_its_peers_hold_of_an_exited_writer() {
+    // The replica stops either before or after the broadcast.
+    for seed in 0..48 {
+        let (slot, is_stopped_first) = (seed as usize % 3, seed % 2 == 0);
+        let mut cluster = Cluster::start(seed);
+        let (owner, call_id) = cluster.start_call(2_000);
+        if is_stopped_first {
+            cluster.stop_replica(slot);
+        }
+        let writer = cluster.writers.get_mut(&owner.0).unwrap();
+        writer.broadcast_call_audio(owner.1);
+        cluster.run_for(100);
+        cluster.kill_node(owner.0, false);
+        let claim = cluster.build_resume(call_id, 0, 1);
+        let owner = cluster.take_over(WRITERS[2], call_id, claim).unwrap();
+        if !is_stopped_first {
+            cluster.stop_replica(slot);
+        }
+        cluster.stream_entries(&[owner], 300);
+        cluster.start_node(slot);
+        cluster.stream_entries(&[owner], 5_000);
+        cluster.finish_call(owner);
+        let log = cluster.read_archived_call(call_id);
+        assert_eq!(cluster.list_lost_agent_frames(&log), [0; 0], "seed {seed}");
+    }
+}
