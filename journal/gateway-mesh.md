@@ -62,6 +62,8 @@ Now the weight is the distance to a common level, and a limit only stops a node.
 | A level of 1.75 times the mean (chosen) | 1.06 | 1.23 |
 | A level of 1.5 times the mean | 1.03 | 1.13, with one gateway at 1.6 times its limit |
 
+On loopback, all calls are placed before the first report, and the emptiest gateways then got too many. So a controller counts its own invitations meanwhile.
+
 `silent-zone-loss` with 600 calls on six shared cores, while other programs kept the machine 90-100% busy. No run dropped a call or had a violation.
 Seed 9302 had a late generator.
 

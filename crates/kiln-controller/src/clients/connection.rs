@@ -155,6 +155,17 @@ impl ClientConnection {
         self.frames.truncate(kept_count * size_of::<AgentFrame>());
     }
 
+    /// Counts the call until the gateway's next report, once for each controller, because the others
+    /// place a lost zone's calls at the same time and by the same report.
+    pub fn count_invitation(&mut self) {
+        if let Some(report) = &mut self.report
+            && let Some(gateway) = &mut report.gateway
+        {
+            let call_count = &mut gateway.load.call_count;
+            *call_count = call_count.saturating_add(report.controller_count);
+        }
+    }
+
     pub fn push_adoption(&mut self, adoption: Adopt) {
         self.adoptions.push(adoption);
         self.flush_at = Timestamp::ZERO;

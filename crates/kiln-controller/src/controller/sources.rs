@@ -380,6 +380,7 @@ impl Controller {
         }
         if !adoption.carrier_state.is_empty() {
             adoption.is_optional = Some(!matches!(purpose, Purpose::Failover));
+            self.clients[target_index].count_invitation();
             self.clients[target_index].push_adoption(adoption);
             self.metrics.adoption_requests += 1;
         }
