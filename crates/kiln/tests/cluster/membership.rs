@@ -252,6 +252,38 @@ fn pool_grows_and_replaces_its_first_hosts_without_a_restart() {
 }
 
 #[test]
+fn hosts_that_all_stop_during_a_call_report_that_their_disks_are_needed() {
+    let mut hosts = Hosts::start_pool_cluster("");
+    hosts.start_pool_hosts(0..3);
+    hosts.wait_for_rating(30);
+    let mut caller = hosts.directory.spawn_command("call kiara");
+    let count_calls = |hosts: &Hosts, state| {
+        hosts
+            .directory
+            .read_output("calls list")
+            .matches(state)
+            .count()
+    };
+    wait_until(|| count_calls(&hosts, "+1555") == 1);
+    let mut supervisors =
+        Vec::from_iter((0..3).map(|index| hosts.supervisors.remove(&format!("h{index}")).unwrap()));
+    for supervisor in &supervisors {
+        kill_process(Pid::from_child(supervisor), Signal::TERM).unwrap();
+    }
+    for supervisor in &mut supervisors {
+        wait_until(|| supervisor.try_wait().unwrap().is_some());
+    }
+    caller.kill().and_then(|()| caller.wait()).unwrap();
+    for supervisor in &mut supervisors {
+        assert_eq!(supervisor.wait().unwrap().code(), Some(2));
+    }
+
+    hosts.start_pool_hosts(0..3);
+    hosts.wait_for_rating(30);
+    wait_until(|| count_calls(&hosts, "archived") == 1);
+}
+
+#[test]
 fn host_with_other_settings_or_certificates_or_a_used_name_is_refused() {
     let hosts = Hosts::start_pool_cluster("tls_directory = 'tls'");
     wait_until(|| {
