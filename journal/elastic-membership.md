@@ -45,3 +45,24 @@ A lowered grant first stayed reserved for 35 s, the longest that a request runs.
 Workers now report what they have in flight, and unused slots move in about 2 s.
 
 The limit can be exceeded only if two sets of hosts that each span two zones cannot reach each other for 45 s.
+
+## The autoscaler's runs
+
+`MAX_HOSTS=9 benches/run_autoscaler.sh 66 OUTPUT SCALE FAULTS --transport sip`, one run each, on three cores of a busy machine. The goal was 30 hosts, but 30 idle hosts with every role use
+3.5 cores, mostly in controllers, gateways and replicas, and 12 hosts with 210 calls saturated the three cores and dropped 70 calls.
+
+| | No faults, scale 1 | All faults, scale 0.65 |
+|---|---|---|
+| Hosts | 3, 9, 3, with the first three replaced and no process restarted | 3, 9, 3, two killed |
+| Admitted, dropped | 297, 0 | 217, 0 |
+| Refused before the overload | 0 | 0 |
+| p90 (goal: 660 ms) | **674 ms**; tests shared the cores | 646 ms, and 667 in the fault windows |
+| Violations | None | None. 96 frames were lost with a killed gateway, which is declared from second 400 on |
+| From a host's start to a ready controller | 3 to 4 s | 3 to 4 s; 24 s for one that started inside the partition |
+| To its first call (goal: 10 s) | **5 to 28 s** | **4 to 26 s** |
+
+A call arrives only every 3 to 5 s at this size, and nothing moves a call to a new host, so the first call measures the arrivals. With 160 calls in a third of the time it was 4 to 7 s.
+The host with an old disk returned only as the fault run ended, so only `membership.rs` covers that, without load. A host took up to 265 s to leave, which is the rest of its longest call.
+
+The first forecast compared the load with one earlier sample, so the recovery from a short dip could count as growth, and one run added three hosts just after removing three. It now starts from the highest load of five seconds.
+The runs above predate that change.
