@@ -58,7 +58,11 @@ enum Command {
     /// Apply the cluster file: add and remove nodes, and restart those whose settings changed
     Reload,
     /// Drain and restart the nodes one after another, with the current binary and settings
-    Restart,
+    Restart {
+        /// Restart only the controllers, which an upgrade replaces on every host before any worker
+        #[arg(long)]
+        controllers: bool,
+    },
     /// Validate the cluster file
     Check,
     /// Create the certificates for mutual TLS
@@ -155,12 +159,20 @@ pub(crate) fn run(
         }
         // The host's supervisor shows that `--host` is valid, even if the file no longer has it.
         Command::Reload => reload_cluster(&Cluster::load(config.find_path()?)?, host)?,
-        Command::Restart => {
+        Command::Restart { controllers } => {
             let cluster = load_cluster(config.find_path()?, host)?;
             check_settings(&cluster.config)?;
             ensure_same_file(&cluster.config, host)?;
             check_node_environment(&cluster.config, host)?;
-            cluster.restart_nodes(host, print_restart)?
+            if controllers {
+                let mut nodes = cluster.list_host_nodes(host);
+                nodes.retain(|node| node.kind == kiln_cluster::NodeKind::Controller);
+                cluster.check_moved_nodes(host)?;
+                cluster.check_rejoining(&nodes)?;
+                cluster.restart_listed_nodes(host, &nodes, print_restart)?
+            } else {
+                cluster.restart_nodes(host, print_restart)?
+            }
         }
         Command::Check => {
             let config = ClusterConfig::load(config.find_path()?, &[])?;
@@ -184,7 +196,7 @@ fn acts_on_pool_host(command: &Command, config: &ConfigArgument) -> bool {
         Command::Up(UpArguments { host_options, .. }) | Command::Run { host_options, .. } => {
             host_options.pool.is_some()
         }
-        Command::Down | Command::Reload | Command::Restart => (config.find_path())
+        Command::Down | Command::Reload | Command::Restart { .. } => (config.find_path())
             .and_then(ClusterConfig::load_unchecked)
             .is_ok_and(|config| !config.settings.pools.is_empty()),
         _ => false,

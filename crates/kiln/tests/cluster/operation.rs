@@ -85,6 +85,17 @@ fn status_names_the_nodes_with_another_cluster_file() {
 }
 
 #[test]
+fn restart_of_the_controllers_keeps_the_workers() {
+    let directory = start_cluster();
+    let read_pids =
+        || ["controller-z0m0-0", "reasoning-z0m0-0"].map(|name| read_pid(&directory, name));
+    let [controller_pid, worker_pid] = read_pids();
+    directory.read_output("cluster restart --controllers");
+    assert_ne!(read_pids()[0], controller_pid);
+    assert_eq!(read_pids()[1], worker_pid);
+}
+
+#[test]
 fn restart_names_a_missing_replica_instead_of_ending_its_quorum() {
     let directory = start_cluster();
     let pid = read_pid(&directory, "log-z0m0-0");
