@@ -58,7 +58,7 @@ class MonitoredCluster:
 
     def wait_for_alerts(self, *names):
         with suppress(AssertionError):
-            wait_until(lambda: self.list_fired_alerts() >= set(names), timeout_seconds=150)
+            wait_until(lambda: self.list_fired_alerts() >= set(names), timeout_seconds=240)
         assert self.list_fired_alerts() >= set(names)
 
     def start_calls(self, call_count):

@@ -18,8 +18,10 @@ const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
 const MAX_LOOP_SAMPLE_AGE: Duration = Duration::from_secs(1);
 /// A silent worker has returned once it answers within this time.
 const MAX_RETURN_DELAY: Duration = Duration::from_millis(300);
-/// The weight of one result in the pool's failure rate.
-const RESULT_WEIGHT: f64 = 0.1;
+/// The least and the greatest weight of one result in the pool's failure rate. Between them it is the
+/// time since the previous result over `FAILURE_RATE_WINDOW`, so that a quiet line reports an outage too.
+const RESULT_WEIGHTS: [f64; 2] = [0.1, 0.4];
+const FAILURE_RATE_WINDOW: Duration = Duration::from_secs(10);
 /// Above this failure rate, avoiding workers has not helped, so their dependency is at fault.
 const DEPENDENCY_FAILURE_RATE: f64 = 0.7;
 /// How long the failure rate counts without another result.
@@ -50,7 +52,9 @@ impl Pool {
     }
 
     pub fn record_result(&mut self, index: usize, is_failure: bool, now: Timestamp) {
-        self.failure_rate += (f64::from(is_failure) - self.failure_rate) * RESULT_WEIGHT;
+        let weight = ((now - self.last_result_at).div_duration_f64(FAILURE_RATE_WINDOW))
+            .clamp(RESULT_WEIGHTS[0], RESULT_WEIGHTS[1]);
+        self.failure_rate += (f64::from(is_failure) - self.failure_rate) * weight;
         self.last_result_at = now;
         // An avoided worker may succeed only because it has lost its load.
         if is_failure || self.workers[index].health != Health::Avoided {

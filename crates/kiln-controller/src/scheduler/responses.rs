@@ -53,10 +53,11 @@ impl Scheduler {
                 return self.handle_failure(job_index, worker_index, failure.reason(), now);
             }
             response::Kind::Transcript(transcript) if !transcript.is_final => {}
-            // A late response of a background request may only show that its tool queued it.
+            _ if is_retry => pool.record_result(worker_index, true, now),
+            // A late outcome of a background request may only show that its tool queued it.
             _ if job.is_background()
                 && now - job.started_at >= pool.latency.get_late_threshold() => {}
-            _ if job.is_background() || is_retry => pool.record_result(worker_index, is_retry, now),
+            _ if job.is_background() => pool.record_result(worker_index, false, now),
             _ => {
                 pool.record_wait(&mut job.dispatches[dispatch_index], true, now);
                 let sent_at =
