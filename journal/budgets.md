@@ -32,6 +32,10 @@ like a few long round trips.
 In a model of three writers, syncs of a random 0-600 ms gave false shortages in over 40 of 300 writers. Requiring five rounds, none over 500 ms, left none.
 Writers' shares differ by up to 30% in the first second, but their sum is right. On a disk with 30 ms of latency the model keeps only three quarters of what fits, because short syncs waste it.
 
+Those calls were 30 s old. With calls of 90 s, p90 was 5-7 s and 27 to 41 were dropped. The first guess, that records counted as frames, was true but minor.
+The second, spills, was wrong. Uploads pause on a slow disk, and after 12 s each replica saved all open turns at once, which stalled its journal for seconds.
+Appends that no vote needs now add at most 80 ms to a sync: p90 876 ms, 3 dropped.
+
 ## Controllers without CPU
 
 Each step was needed. 1,000 calls and a quarter of their CPU time:
@@ -45,6 +49,10 @@ Each step was needed. 1,000 calls and a quarter of their CPU time:
 | A pass handles clients' messages for at most 100 ms | 18 | Old calls waited 6 s behind the frames of shed ones |
 | Those frames are set aside | 292 | The report on the others now waited in the same queue |
 | The client, whose view is current, decides whether to move (kept) | 10 | See below |
+
+With calls of 90 s, keeping 98% of the capacity left the queue standing for 7 s, and 88 were dropped. Keeping 90% and asking clients for batches of 20 ms, tried
+only together, left 7. But p90 is 1,238 ms, and only about 72% of the calls that fit continue, against goals of 1,000 ms and 80%. At 330 calls, about half of a controller's
+cost is fixed, so a quarter of its CPU does not cover even that at the usual pace. Larger controllers should do better, and were not measured.
 
 Logging backlogs as fast as the loop allowed kept its passes at 100 ms and p90 at 1,167 ms. They now take only the budget's headroom.
 
