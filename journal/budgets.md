@@ -67,3 +67,9 @@ The source is not ended at the shedding, because her later frames reach the gate
 
 - Shedding for a gateway's CPU, or for a full disk.
 - Uploads and the agent's audio still have their own rules for a slow disk (`upload_backoff.rs`, `drain_pace.rs`, `health.rs`). They could follow the window instead.
+
+## Shedding against a zone's loss on starved controllers
+With 900 SIP calls, one zone frozen and the surviving controllers held to 19% of a core, `4e9e2e43` kept all but one call, with a p90 of 3.7 s and dead air of 3 s
+at the median. With shedding, 142 to 784 calls are shed in six runs, and the one that was timed had a p90 of 2.1 s. Shedding only above passes of 150 ms did not
+help: 194 and 364 were shed, and `cpu-shortage` dropped 28 calls instead of 3. The controllers are short by a third there, so a threshold cannot tell this case from
+a lasting shortage. Shedding first what costs callers nothing, such as guesses, might.
