@@ -18,9 +18,11 @@ const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
 const MAX_LOOP_SAMPLE_AGE: Duration = Duration::from_secs(1);
 /// A silent worker has returned once it answers within this time.
 const MAX_RETURN_DELAY: Duration = Duration::from_millis(300);
-/// The least and the greatest weight of one result in the pool's failure rate. Between them it is the
-/// time since the previous result over `FAILURE_RATE_WINDOW`, so that a quiet line reports an outage too.
-const RESULT_WEIGHTS: [f64; 2] = [0.1, 0.4];
+/// The weight of one result in the pool's failure rate.
+const RESULT_WEIGHT: f64 = 0.1;
+/// A call makes few `tool` requests. So that a quiet line reports an outage too, such a result weighs
+/// the time since the previous one over `FAILURE_RATE_WINDOW`, up to this.
+const MAX_TOOL_RESULT_WEIGHT: f64 = 0.4;
 const FAILURE_RATE_WINDOW: Duration = Duration::from_secs(10);
 /// Above this failure rate, avoiding workers has not helped, so their dependency is at fault.
 const DEPENDENCY_FAILURE_RATE: f64 = 0.7;
@@ -52,8 +54,11 @@ impl Pool {
     }
 
     pub fn record_result(&mut self, index: usize, is_failure: bool, now: Timestamp) {
-        let weight = ((now - self.last_result_at).div_duration_f64(FAILURE_RATE_WINDOW))
-            .clamp(RESULT_WEIGHTS[0], RESULT_WEIGHTS[1]);
+        let weight = match self.stage {
+            Stage::Tool => ((now - self.last_result_at).div_duration_f64(FAILURE_RATE_WINDOW))
+                .clamp(RESULT_WEIGHT, MAX_TOOL_RESULT_WEIGHT),
+            _ => RESULT_WEIGHT,
+        };
         self.failure_rate += (f64::from(is_failure) - self.failure_rate) * weight;
         self.last_result_at = now;
         // An avoided worker may succeed only because it has lost its load.
