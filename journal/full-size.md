@@ -220,3 +220,8 @@ were late or dropped packets, and the figures include them.
 
 The payout's caller heard "5000" whole and 14 of the 18 frames of "pounds"; the other four never arrived, and the checker allows two. She then keyed 5000 herself, so the payout was right. The `frames_lost` are not
 traced. Invalid generators, whose own dropped packets cannot be reconciled, had all but one of them in the previous run.
+
+## Six full gateways
+
+**Question.** At a survivor's load, a gateway's loop is 65% busy while it computes for 32% of the time: the rest is spent waiting for a core.
+Its own writes wake the host's tunnel, which one machine does not have. Does a higher priority or a longer tick remove that, and which causes of gaps remain?

@@ -4,6 +4,7 @@ use kiln_protocol::ingest::{Attach, Open, Resume, SourceKind, client_control};
 use kiln_protocol::{FRAME_DURATION, Timestamp, prefetch_bytes};
 use smallvec::SmallVec;
 
+use crate::gaps::GapCause;
 use crate::lease::Lease;
 use crate::playout_queue::PlayoutQueue;
 use crate::retention::{FrameQueue, Retention};
@@ -63,6 +64,8 @@ pub(crate) struct Call {
     pub unacknowledged_controls: Vec<(u32, client_control::Kind)>,
     /// Since when the fence has held the next agent frame, on the link monitor's clock.
     pub held_since: Option<Timestamp>,
+    /// Why the next agent frame is late, if it was queued in time.
+    pub gap_cause: Option<GapCause>,
     pub playout: PlayoutQueue,
     pub unacknowledged_frames: FrameQueue,
     pub identity: Identity,
@@ -98,6 +101,7 @@ impl Call {
             detached_route: None,
             is_scheduled: false,
             held_since: None,
+            gap_cause: None,
             playout: PlayoutQueue::default(),
             waiting_since: now,
             stalled_since: now,

@@ -6,6 +6,8 @@ use kiln_protocol::node::{Histogram, NodeStatus};
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, CallId, Epoch};
 
+use crate::GapCounts;
+
 /// Names a call in one client. It is reused only after [`ClientEvent::Ended`] has been polled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallHandle(pub(crate) u32);
@@ -166,10 +168,8 @@ pub struct ClientMetrics {
     pub dropped_frame_count: u64,
     /// Times that the fence or the lease held a frame that was due.
     pub hold_count: u64,
-    /// Those of `hold_count` that began without a lease.
-    pub lease_hold_count: u64,
-    /// Those of `hold_count` that began with a lease, and with a sound that the controller had yet to judge.
-    pub sound_hold_count: u64,
+    /// Audible gaps inside the agent's audio.
+    pub gap_counts: GapCounts,
     /// Requests to resend audio.
     pub rewind_count: u64,
 }
@@ -183,13 +183,12 @@ impl ClientMetrics {
             ("agent_frames_played", self.played_frame_count),
             ("agent_frames_dropped", self.dropped_frame_count),
             ("playout_holds", self.hold_count),
-            ("playout_lease_holds", self.lease_hold_count),
-            ("playout_sound_holds", self.sound_hold_count),
             ("rewinds", self.rewind_count),
         ];
         status
             .counters
             .extend(counters.map(|(name, count)| (name.to_owned(), count)));
+        self.gap_counts.write_status(status);
         status
             .histograms
             .insert("frame_ack_ms".to_owned(), self.frame_ack.clone());

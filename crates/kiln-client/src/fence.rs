@@ -7,6 +7,8 @@ use kiln_protocol::Timestamp;
 use kiln_protocol::frame::{CallerFrame, LONG_FENCE_AGE, SHORT_FENCE_AGE};
 use kiln_protocol::ingest::SoundThresholds;
 
+use crate::gaps::GapCause;
+
 /// The short fence applies once the caller's input has been unread for this long. So no frame
 /// plays under the long fence much later than the clock of the next `Uplink`.
 const MAX_UNREAD_DURATION: Duration = Duration::from_millis(40);
@@ -66,8 +68,15 @@ impl Fence {
         }
     }
 
-    pub(crate) fn has_unjudged_sound(&self) -> bool {
-        self.continuation_flagged_at >= self.stamp
+    /// Returns why [`Self::allows_frame`] holds audio that continues.
+    pub(crate) fn explain_hold(&self, now: Timestamp) -> GapCause {
+        if self.thresholds.is_none() || self.continuation_flagged_at >= self.stamp {
+            GapCause::Sound
+        } else if now - self.stamp > LONG_FENCE_AGE {
+            GapCause::Stamp
+        } else {
+            GapCause::Input
+        }
     }
 
     /// Returns whether a frame may play at `now`, with the caller's input read up to `input_read_at`.

@@ -89,7 +89,7 @@ impl PlayoutQueue {
     }
 
     #[inline]
-    fn is_start(&self, now: Timestamp) -> bool {
+    pub(crate) fn is_start(&self, now: Timestamp) -> bool {
         self.count_played_frames() == 0 || now - self.played_at > MAX_GAP
     }
 

@@ -82,6 +82,8 @@ define_mergeable! {
         pub windows: BTreeMap<u64, LatencyHistogram>,
         /// Voice-to-voice time of all turns, by the index of their window in the run.
         pub series: BTreeMap<u64, LatencyHistogram>,
+        /// Those of the turns whose reply stuttered.
+        pub stutter_series: BTreeMap<u64, u64>,
         /// Voice-to-voice time of the calls that continue, from 10 s into a shortage to its end.
         pub shortage_turns: LatencyHistogram,
         /// Of each steady turn's reply, the time in which a gap would have been a stutter.
@@ -191,10 +193,9 @@ impl Metrics {
             self.dead_air_after_fault.record(turn.dead_air_after_fault);
         }
         let latency = turn.get_voice_to_voice();
-        self.series
-            .entry(get_window_index(turn.end_time))
-            .or_default()
-            .record_or_infinite(latency);
+        let series_index = get_window_index(turn.end_time);
+        (self.series.entry(series_index).or_default()).record_or_infinite(latency);
+        *self.stutter_series.entry(series_index).or_default() += u64::from(turn.has_stutter);
         if labels.period == Period::Steady {
             let window_index = get_window_index(turn.end_time - labels.warm_up_end);
             self.windows

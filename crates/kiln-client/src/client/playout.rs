@@ -6,6 +6,7 @@ use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::Client;
 use crate::call::{Route, State};
+use crate::gaps::GapCause;
 use crate::playout_timer::compute_next_tick;
 use crate::{CallHandle, ClientEvent};
 
@@ -81,6 +82,7 @@ impl<Id: Copy + Eq> Client<Id> {
                 .push_control(stream, client_control::Kind::Rewind(rewind));
         }
         if !call.playout.is_empty() && !std::mem::replace(&mut call.is_scheduled, true) {
+            call.gap_cause = (!call.playout.is_start(now)).then_some(GapCause::Pause);
             (self.playout_timer).schedule_call(now, handle, call.playout.get_due_time());
             self.flag_retained_frames(handle);
         }
@@ -175,12 +177,19 @@ impl<Id: Copy + Eq> Client<Id> {
             return None;
         }
         (call.playout.fence).renew_stamp(connection.stamp.unwrap_or_default());
+        let is_start = call.playout.is_start(now);
         let has_lease = !self.settings.needs_lease || call.lease.is_valid(now);
         if has_lease
             && let Some((epoch, index, audio)) = call.playout.pop_frame(now, self.input_read_at)
         {
             call.held_since = None;
             self.metrics.played_frame_count += 1;
+            if let Some(cause) = call.gap_cause.replace(GapCause::Pause)
+                && is_start
+                && index > 0
+            {
+                self.metrics.gap_counts.record_gap(cause);
+            }
             return Some(ClientEvent::AgentFrame {
                 call: handle,
                 epoch,
@@ -192,9 +201,12 @@ impl<Id: Copy + Eq> Client<Id> {
         if call.held_since.is_none() {
             call.held_since = Some(clock);
             self.metrics.hold_count += 1;
-            self.metrics.lease_hold_count += u64::from(!has_lease);
-            self.metrics.sound_hold_count +=
-                u64::from(has_lease && call.playout.fence.has_unjudged_sound());
+        }
+        if !is_start {
+            call.gap_cause = Some(match has_lease {
+                true => call.playout.fence.explain_hold(now),
+                false => GapCause::Lease,
+            });
         }
         // A controller without `Downlink.stamp_us` renews a stamp only by sending the frames again.
         if connection.stamp.is_none() {

@@ -130,6 +130,12 @@ fn flagged_frame_applies_the_short_fence_until_the_controller_has_handled_it() {
         }
         assert_eq!(count_played_frames(&harness), 50);
         assert_eq!(harness.controllers[0].rewinds, []);
+        let mut status = Default::default();
+        harness.client.metrics().write_status(&mut status);
+        status.counters.retain(|name, _| name.contains("gaps"));
+        let sound_count = status.counters["playout_gaps{cause=\"sound\"}"];
+        let total_count = status.counters.values().sum();
+        assert_eq!([sound_count, total_count], [u64::from(is_flagged); 2]);
     }
 }
 

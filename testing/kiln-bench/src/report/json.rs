@@ -249,6 +249,7 @@ fn describe_run(run: &RunTotals) -> Value {
     let latency_series = callers.series.iter().map(|(index, histogram)| {
         let mut window = describe_latency(histogram);
         window["start_s"] = json!(index * WINDOW.as_secs());
+        window["stutter_count"] = json!(callers.stutter_series.get(index));
         window
     });
     json!({
