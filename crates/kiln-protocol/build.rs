@@ -9,6 +9,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .bytes(["."])
         .btree_map(["."])
         .boxed(".kiln.dialogue.Plan.consent")
+        .boxed(".kiln.dialogue.Plan.transfer")
         .extern_path(".kiln.common", "crate");
     for package in [
         ".kiln.dialogue",

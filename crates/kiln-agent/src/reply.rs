@@ -119,6 +119,19 @@ impl Reply {
         self.plan.set_ending(ending);
         self
     }
+
+    /// Transfers to the cluster file's `[desk.NAME]` after the reply has played in full. A later step
+    /// that repeats the pending [`Ending::Transfer`] keeps the desk.
+    pub fn transfer_to_desk(mut self, name: impl Into<String>) -> Self {
+        self.plan.transfer.get_or_insert_default().desk = Some(name.into());
+        self.with_ending(Ending::Transfer)
+    }
+
+    /// Sets the summary that the desk receives before this reply's transfer rings.
+    pub fn with_summary(mut self, summary: impl Into<String>) -> Self {
+        self.plan.transfer.get_or_insert_default().summary = Some(summary.into());
+        self
+    }
 }
 
 /// A request to a [`Tool`](crate::Tool).

@@ -35,6 +35,8 @@ pub struct SharedSettings {
     pub worker: Table,
     #[serde(rename = "agent", skip_serializing_if = "BTreeMap::is_empty")]
     pub agents: BTreeMap<String, super::AgentSection>,
+    #[serde(rename = "desk", skip_serializing_if = "BTreeMap::is_empty")]
+    pub desks: BTreeMap<String, Table>,
     #[serde(rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
     pub pools: BTreeMap<String, crate::Pool>,
     pub discovery: Option<String>,
@@ -81,6 +83,16 @@ impl SharedSettings {
     /// Returns the number of concurrent requests that the claims system accepts.
     pub fn get_claims_concurrency_limit(&self) -> u32 {
         (self.find_stated_claims_limit()).unwrap_or(self.calls.div_ceil(10).max(4))
+    }
+
+    /// Checks that `name`, which is the value of `key`, is a `[desk.NAME]` or the default desk.
+    pub fn check_desk_name(&self, key: &str, name: &str) -> Result<()> {
+        ensure!(
+            name == "default" || self.desks.contains_key(name),
+            "`{key}`: the file has no [desk.{name}]; its desks are {:?}",
+            Vec::from_iter(self.desks.keys())
+        );
+        Ok(())
     }
 
     fn find_stated_claims_limit(&self) -> Option<u32> {
