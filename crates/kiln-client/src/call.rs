@@ -45,8 +45,8 @@ pub(crate) struct Call {
     pub state: State,
     /// The start of the wait for progress, across all controllers tried.
     pub stalled_since: Timestamp,
-    /// The start of the wait for the current controller's next reply or acknowledgement.
-    pub waiting_since: Timestamp,
+    /// The start of the wait for an acknowledgement from the current controller that is in time for the lease.
+    pub late_acks_since: Timestamp,
     pub lease: Lease,
     pub next_sequence: u32,
     /// The source's number. Absent until a controller has logged the source.
@@ -103,7 +103,7 @@ impl Call {
             held_since: None,
             gap_cause: None,
             playout: PlayoutQueue::default(),
-            waiting_since: now,
+            late_acks_since: now,
             stalled_since: now,
             lease: Lease::default(),
             tried_connections: SmallVec::new(),
@@ -153,7 +153,7 @@ impl Call {
 
     #[inline]
     pub fn restart_timers(&mut self, now: Timestamp) {
-        self.waiting_since = now;
+        self.late_acks_since = now;
         self.stalled_since = now;
     }
 
@@ -221,7 +221,10 @@ impl Call {
         }
         self.unacknowledged_controls
             .retain(|(sequence, _)| *sequence >= next_sequence);
-        self.restart_timers(now);
+        self.stalled_since = now;
+        if self.lease.is_valid(now) {
+            self.late_acks_since = now;
+        }
         true
     }
 }

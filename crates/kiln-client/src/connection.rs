@@ -44,8 +44,8 @@ pub(crate) struct Connection<Id> {
     pub late_since: Option<Timestamp>,
     /// The controller is overloaded and has been late for a while.
     pub is_saturated: bool,
-    /// Since when every acknowledgement has been too late to renew a lease.
-    pub acks_late_since: Option<Timestamp>,
+    /// By bit of `quorum_group_mask`, when the link or the log last delayed that group's acknowledgements.
+    group_late_times: [Timestamp; u64::BITS as usize],
     /// When the controller last reported `is_overloaded`, or regained a quorum and so had a backlog.
     pub overloaded_at: Option<Timestamp>,
     /// Since when its `load` has been excessive or imbalanced.
@@ -90,7 +90,7 @@ impl<Id> Connection<Id> {
             is_draining: false,
             late_since: None,
             is_saturated: false,
-            acks_late_since: None,
+            group_late_times: [Timestamp::ZERO; _],
             overloaded_at: None,
             excessive_since: None,
             is_ringing: false,
@@ -117,6 +117,18 @@ impl<Id> Connection<Id> {
 
     pub fn can_host_calls(&self) -> bool {
         !self.is_draining && self.quorum_group_mask != 0
+    }
+
+    pub fn record_late_groups(&mut self, now: Timestamp, mut group_mask: u64) {
+        while group_mask != 0 {
+            self.group_late_times[group_mask.trailing_zeros() as usize] = now;
+            group_mask &= group_mask - 1;
+        }
+    }
+
+    /// Returns when the acknowledgements of the one group in `group_mask` were last late.
+    pub fn get_late_time(&self, group_mask: u64) -> Timestamp {
+        self.group_late_times[group_mask.trailing_zeros() as usize]
     }
 
     #[inline]

@@ -20,6 +20,6 @@ pub use cpu::{
 };
 pub use monitor::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, MAX_LINK_DELAY};
 pub use placement::{
-    Affinity, Candidate, LOAD_MARGIN, Load, MOVE_DELAY, Purpose, compute_failover_weights,
-    place_call,
+    Affinity, Candidate, LOAD_MARGIN, Load, MAX_ACK_DELAY, MOVE_DELAY, Purpose,
+    compute_failover_weights, place_call,
 };

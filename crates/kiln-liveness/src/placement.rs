@@ -19,6 +19,8 @@ const IMBALANCE_MARGIN: f64 = 2.0 * LOAD_MARGIN;
 const CALLS_PER_GRADUAL_MOVE: u32 = 50;
 /// How long a cause must last before it moves a call that is still served.
 pub const MOVE_DELAY: Duration = Duration::from_secs(5);
+/// A link or a log group that delays acknowledgements by more, which is half a lease, gets no muted call.
+pub const MAX_ACK_DELAY: Duration = Duration::from_millis(250);
 /// The headroom that a full node is drawn with, as a share of its limit.
 const MIN_HEADROOM_SHARE: f64 = 0.001;
 /// The same in a failover, whose calls may exceed all headroom.
@@ -62,6 +64,11 @@ impl Load {
     /// Returns how many more calls fit.
     pub fn compute_headroom(self) -> u32 {
         self.limit.saturating_sub(self.call_count)
+    }
+
+    /// Returns whether the node can serve another call, if only with its planned headroom.
+    pub fn has_reserve(self) -> bool {
+        f64::from(self.call_count) < MAX_FAILOVER_RATIO * f64::from(self.limit)
     }
 
     /// Returns the load after `delta` calls have arrived, or left if it is negative.

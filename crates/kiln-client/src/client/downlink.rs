@@ -65,11 +65,6 @@ impl<Id: Copy + Eq> Client<Id> {
                 }
             }
         }
-        let connection = &mut self.connections[connection_index];
-        if let Some(handle) = acks.last().and_then(|ack| connection.get_call(ack.stream)) {
-            connection.acks_late_since = (!self.calls[handle.index()].lease.is_valid(now))
-                .then(|| connection.acks_late_since.unwrap_or(now));
-        }
         for frame in frames {
             if let Some(handle) = self.connections[connection_index].get_call(frame.stream) {
                 self.queue_agent_frame(now, handle, connection_index, frame);
@@ -257,7 +252,7 @@ impl<Id: Copy + Eq> Client<Id> {
     fn attach_call(&mut self, now: Timestamp, handle: CallHandle, route: Route) {
         let call = &mut self.calls[handle.index()];
         (call.state, call.withheld_from) = (State::Attached(route), None);
-        call.waiting_since = now;
+        call.late_acks_since = now;
         call.rebalance_target = None;
         call.tried_connections.clear();
         call.playout.reset_controller();

@@ -50,7 +50,7 @@ impl<Id: Copy + Eq> Client<Id> {
         let pause = self.monitor.update_links(now);
         if !pause.is_zero() {
             for (_, call) in &mut self.calls {
-                call.waiting_since = now.min(call.waiting_since + pause);
+                call.late_acks_since = now.min(call.late_acks_since + pause);
                 call.stalled_since = now.min(call.stalled_since + pause);
             }
         }
@@ -239,7 +239,6 @@ impl<Id: Copy + Eq> Client<Id> {
             connection_index,
             stream,
         });
-        call.waiting_since = now;
     }
 
     /// Waits for a random share of the time already spent, which is an exponential backoff.

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
-use kiln_liveness::{Heartbeat, LinkMonitor, LinkState, Load, MAX_LINK_DELAY};
+use kiln_liveness::{Heartbeat, LinkMonitor, LinkState, Load, MAX_ACK_DELAY, MAX_LINK_DELAY};
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{ClientReport, Downlink, GatewayReport};
 use kiln_protocol::node::Problem;
@@ -143,7 +143,8 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.controller_id = downlink.controller_id();
         connection.is_ringing = downlink.is_ringing();
         connection.is_draining = downlink.is_draining();
-        if downlink.is_overloaded() || group_mask & !connection.quorum_group_mask != 0 {
+        let regained_groups = group_mask & !connection.quorum_group_mask;
+        if downlink.is_overloaded() || regained_groups != 0 {
             connection.overloaded_at = Some(now);
         }
         connection.batch_interval = Duration::from_millis(downlink.batch_interval_ms().into());
@@ -156,6 +157,12 @@ impl<Id: Copy + Eq> Client<Id> {
         let outbound_silence = Duration::from_micros(downlink.uplink_age_us());
         let sent_at = downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
         let delay = now - (sent_at + outbound_silence);
+        let late_groups = match downlink.late_group_mask {
+            _ if delay > MAX_ACK_DELAY || downlink.is_starved() => group_mask,
+            Some(mask) => mask,
+            None => group_mask * u64::from(downlink.is_overloaded()),
+        };
+        connection.record_late_groups(now, late_groups | regained_groups);
         // A controller is also at fault if it alone lacks a stage or the quorum of a log group.
         let lacks_dependency = self.quorum_group_mask & !group_mask != 0
             || self.stage_mask & !connection.stage_mask != 0;

@@ -1,7 +1,8 @@
 //! Decides when a call leaves a controller that is still heard.
 //!
 //! A takeover adds load, so lateness that load may have caused moves a call only into another
-//! controller's spare budget. Only a fault of the network or of a dependency moves it regardless.
+//! controller's spare budget, or into its reserve if the call is muted. Only a fault of the network or
+//! of a dependency moves it regardless.
 
 use std::time::Duration;
 
@@ -19,8 +20,8 @@ const SCANS_PER_EVALUATION: usize = 10;
 const SCANS_PER_GRADUAL_EVALUATION: usize = 100;
 /// The caller misses audio that the fence has held for this long.
 const LATE_AUDIO_TIMEOUT: Duration = Duration::from_millis(250);
-/// A call is stalled after this wait for an acknowledgement.
-const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A call leaves once it has waited this long for an acknowledgement that is in time for its lease.
+const ACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Saturated controllers report their overload in turn, so a shorter time without it shows no spare budget.
 const OVERLOAD_HOLD: Duration = Duration::from_secs(2);
 
@@ -31,9 +32,12 @@ enum Cause {
     MissingDependency,
     /// The link is lossy or delayed, and the caller hears none of the agent's audio.
     BrokenLink,
+    /// The call's acknowledgements are too late for its lease, so no audio plays. The link, the
+    /// controller or its link to one replica may be the cause.
+    LateAcks,
     /// The link loses more packets than the others.
     LossyLink,
-    /// The controller has long been late, or the call is stalled.
+    /// The controller has long been late, or has shed the call.
     PoorService,
     /// The controller has long had more calls than its limit, or is nearly full while others are not.
     ExcessLoad,
@@ -65,7 +69,11 @@ impl<Id: Copy + Eq> Client<Id> {
                 self.calls[index].rebalance_target = None;
             }
             if let Some(cause) = self.find_move_cause(now, clock, &self.calls[index], route)
-                && (is_gradual_move_due || !matches!(cause, Cause::PoorService | Cause::ExcessLoad))
+                && (is_gradual_move_due
+                    || matches!(
+                        cause,
+                        Cause::MissingDependency | Cause::BrokenLink | Cause::LossyLink
+                    ))
             {
                 self.start_move(now, CallHandle::from_index(index), route, cause);
             }
@@ -91,6 +99,10 @@ impl<Id: Copy + Eq> Client<Id> {
         let is_delayed = is_slow && missing_groups == 0 && self.monitor.is_late(index);
         let has_lasted =
             |start: Option<Timestamp>| start.is_some_and(|time| now - time >= MOVE_DELAY);
+        let are_acks_late = !call.unacknowledged_frames.is_empty()
+            && call.withheld_from.is_none()
+            && call.owner_number.is_some()
+            && now - call.late_acks_since >= ACK_TIMEOUT;
         // A saturated controller reads the replies of the log and of the workers late too.
         if is_slow
             && !connection.is_saturated
@@ -102,10 +114,10 @@ impl<Id: Copy + Eq> Client<Id> {
             Some(Cause::BrokenLink)
         } else if may_interrupt && self.monitor.is_lossy(index) {
             Some(Cause::LossyLink)
-        } else if (may_interrupt && has_lasted(connection.late_since))
-            || (has_lasted(connection.acks_late_since) && !call.lease.is_valid(now))
-            || (now - call.waiting_since >= STALL_TIMEOUT && call.is_waiting())
-        {
+        } else if are_acks_late && self.monitor.get_state(index) < LinkState::Suspect {
+            // A silent controller has its own timeout.
+            Some(Cause::LateAcks)
+        } else if may_interrupt && has_lasted(connection.late_since) {
             Some(Cause::PoorService)
         } else {
             (has_lasted(connection.excessive_since) && call.owner_number.is_some())
@@ -126,7 +138,7 @@ impl<Id: Copy + Eq> Client<Id> {
 
     fn start_move(&mut self, now: Timestamp, handle: CallHandle, route: Route, cause: Cause) {
         let purpose = match cause {
-            Cause::MissingDependency | Cause::BrokenLink => Purpose::Failover,
+            Cause::MissingDependency | Cause::BrokenLink | Cause::LateAcks => Purpose::Failover,
             Cause::LossyLink | Cause::PoorService => Purpose::Evacuation,
             Cause::ExcessLoad => Purpose::Rebalance(self.connections[route.connection_index].load),
         };
@@ -171,6 +183,11 @@ impl<Id: Copy + Eq> Client<Id> {
                         self.stage_mask & !connection.stage_mask == 0 && !connection.is_draining
                     }
                     Cause::BrokenLink => target.accepts_moves,
+                    Cause::LateAcks => {
+                        !connection.is_draining
+                            && target.load.has_reserve()
+                            && now - connection.get_late_time(group_mask) >= ACK_TIMEOUT
+                    }
                     _ => target.accepts_moves && !is_overloaded,
                 }
         });

@@ -45,24 +45,25 @@ fn silent_zone_costs_one_timeout_and_no_frame() {
 }
 
 #[test]
-fn stalled_call_moves_only_after_the_stall_timeout() {
+fn stalled_call_moves_after_one_to_two_seconds() {
     let mut harness = Harness::new(2, 10);
     let calls = harness.open_calls(1);
     harness.controllers[0].is_log_unavailable = true;
-    harness.send_audio(&calls, 120);
+    harness.send_audio(&calls, 49);
     assert_eq!(harness.client.metrics().failover_count, 0);
-    harness.send_audio(&calls, 60);
-    assert_eq!(harness.logs[0].frames.len(), 180);
+    harness.send_audio(&calls, 53);
+    assert_eq!(harness.logs[0].frames.len(), 102);
 }
 
 #[test]
-fn stalled_calls_move_only_while_most_other_controllers_have_spare_budget() {
+fn stalled_calls_move_only_while_most_other_controllers_have_a_reserve() {
     for (overloaded_count, limit, expected) in [
-        (6, 1000, 0),
-        (4, 1000, 0),
-        (1, 0, 0),
-        (1, 10, 50),
-        (1, 1000, 100),
+        (6, 1000, 0..=0),
+        (4, 1000, 0..=0),
+        (1, 0, 0..=0),
+        // The moves end once three of the five have 1.25 times their limit.
+        (1, 8, 41..=50),
+        (1, 1000, 100..=100),
     ] {
         let mut harness = Harness::new(6, 0);
         harness.controllers[0].capacity = 100;
@@ -74,7 +75,10 @@ fn stalled_calls_move_only_while_most_other_controllers_have_spare_budget() {
         harness.controllers[0].is_log_unavailable = true;
         harness.send_audio(&calls, 240);
         let failover_count = harness.client.metrics().failover_count;
-        assert_eq!(failover_count, expected, "{overloaded_count}, {limit}");
+        assert!(
+            expected.contains(&failover_count),
+            "{overloaded_count}, {limit}: {failover_count}"
+        );
     }
 }
 

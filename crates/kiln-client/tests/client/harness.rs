@@ -33,6 +33,7 @@ pub struct Controller {
     /// No takeover completes.
     pub ignores_resumes: bool,
     pub quorum_group_mask: Option<u64>,
+    pub late_group_mask: Option<u64>,
     /// The round trip that the echoed clock shows.
     pub round_trip_ms: u64,
     /// From this time it receives nothing, but still sends.
@@ -301,6 +302,7 @@ impl Controller {
             echoed_clock_us: Some(clock_us),
             stamp_us: self.sends_stamps.then_some(clock_us),
             quorum_group_mask: self.quorum_group_mask,
+            late_group_mask: self.late_group_mask,
             load: self.limit.map(|limit| NodeLoad {
                 call_count: self.streams.len() as u32 + self.foreign_call_count,
                 limit,

@@ -202,13 +202,33 @@ fn acknowledgements_that_outlast_the_lease_move_a_call_only_if_the_others_have_a
                 (controller.log_delay_ms, controller.is_overloaded) = (700, true);
             }
         }
-        harness.send_audio(&calls, 250);
+        harness.send_audio(&calls, 24);
         assert_eq!(harness.client.metrics().failover_count, 0);
-        harness.send_audio(&calls, 100);
+        harness.send_audio(&calls, 110);
         assert_eq!(
             harness.controllers[0].streams.len(),
             is_log_slow_for_all.into()
         );
+    }
+}
+
+/// After a zone's loss, every controller is over its limit and needs both remaining replicas of a group.
+#[test]
+fn muted_call_leaves_a_late_link_to_its_log_group_although_all_controllers_are_overloaded() {
+    for (other_late_mask, expected_count) in [(0, 1), (0b10, 1), (0b01, 0)] {
+        let harness = &mut Harness::new(6, 100);
+        let calls = harness.open_calls(1);
+        for controller in &mut harness.controllers {
+            (controller.limit, controller.foreign_call_count) = (Some(100), 110);
+            controller.is_overloaded = true;
+            controller.late_group_mask = Some(other_late_mask);
+            if !controller.streams.is_empty() {
+                (controller.log_delay_ms, controller.late_group_mask) = (1500, Some(0b01));
+            }
+        }
+        harness.send_audio(&calls, 105);
+        let failover_count = harness.client.metrics().failover_count;
+        assert_eq!(failover_count, expected_count, "{other_late_mask:#b}");
     }
 }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_call::{Call, Context, RequestId, SNAPSHOT_FORMAT};
+use kiln_liveness::MAX_ACK_DELAY;
 use kiln_log::{Writer, WriterEvent};
 use kiln_protocol::ingest::Downlink;
 use kiln_protocol::node::{Hello, Member, Role, Service};
@@ -376,9 +377,8 @@ impl Controller {
 
     /// Agent audio goes first, because it has the tightest deadline.
     fn flush_batches(&mut self, now: Timestamp) {
-        let quorum_group_mask = (self.writer.list_quorum_groups(now)).fold(0, |mask, log_group| {
-            mask | 1u64.rotate_left(log_group.into())
-        });
+        let quorum_group_mask = build_group_mask(self.writer.list_quorum_groups(now));
+        let late_groups = self.writer.list_late_groups(now, MAX_ACK_DELAY);
         let status = Downlink {
             free_call_count: Some(self.count_free_slots(now).unwrap_or(0)),
             load: Some(self.report_load().into()),
@@ -392,6 +392,7 @@ impl Controller {
             .then_some(true),
             lacks_quorum: (quorum_group_mask == 0).then_some(true),
             quorum_group_mask: Some(quorum_group_mask),
+            late_group_mask: Some(build_group_mask(late_groups)),
             agent_mask: Some(self.agent_reachability.mask)
                 .filter(|mask| *mask != 0 && self.can_take_over()),
             stage_mask: (!self.scheduler.has_every_stage())
@@ -407,4 +408,11 @@ impl Controller {
         }
         self.scheduler.flush_batches(now, &mut self.outputs);
     }
+}
+
+/// Builds a `Downlink::quorum_group_mask`.
+fn build_group_mask(log_groups: impl Iterator<Item = u16>) -> u64 {
+    log_groups.fold(0, |mask, log_group| {
+        mask | 1u64.rotate_left(log_group.into())
+    })
 }

@@ -38,6 +38,19 @@ impl Writer {
         (self.groups.iter()).any(|group| !group.deferred_calls.is_empty())
     }
 
+    /// Lists the log groups in which entries wait for the window, or for a quorum for over `max_delay`.
+    pub fn list_late_groups(
+        &self,
+        now: Timestamp,
+        max_delay: Duration,
+    ) -> impl Iterator<Item = u16> {
+        (self.group_indexes.iter()).filter_map(move |(&log_group, &index)| {
+            let group = &self.groups[usize::from(index)];
+            (!group.deferred_calls.is_empty() || group.compute_queue_delay(now) > max_delay)
+                .then_some(log_group)
+        })
+    }
+
     /// Counts the background calls that wait for spare bandwidth.
     pub fn count_background_calls(&self) -> usize {
         (self.groups.iter())
