@@ -10,6 +10,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .btree_map(["."])
         .boxed(".kiln.dialogue.Plan.consent")
         .boxed(".kiln.dialogue.Plan.transfer")
+        .boxed(".kiln.worker.Request.speech")
         .extern_path(".kiln.common", "crate");
     for package in [
         ".kiln.dialogue",

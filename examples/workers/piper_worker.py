@@ -1,7 +1,6 @@
 """A `tts` worker that runs a Piper voice on the CPU."""
 
 import asyncio
-import itertools
 from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -24,13 +23,6 @@ def locate_voice(voice: str) -> str:
     return str(hf_hub_download("rhasspy/piper-voices", path))
 
 
-def estimate_word_frame_counts(text: str, frame_count: int) -> list[int]:
-    """Divides `frame_count` among the words by length. A digit is spoken as about six letters."""
-    weights = [len(word) + 5 * sum(map(str.isdigit, word)) + 1 for word in text.split()]
-    ends = [frame_count * total // sum(weights) for total in itertools.accumulate(weights)]
-    return [end - start for start, end in itertools.pairwise([0, *ends])]
-
-
 class Synthesizer:
     def __init__(self, voice: str) -> None:
         self.voice = PiperVoice.load(locate_voice(voice))
@@ -50,8 +42,7 @@ class Synthesizer:
     async def synthesize_clause(self, job: Job) -> AsyncGenerator[Response, None]:
         text = job.request.tts.text
         audio = await asyncio.wrap_future(self.executor.submit(self.synthesize_frames, text))
-        counts = estimate_word_frame_counts(text, len(audio) // FRAME_BYTES)
-        yield Response(chunk=AudioChunk(audio=audio, word_frame_counts=counts, is_last=True))
+        yield Response(chunk=AudioChunk(audio=audio, is_last=True))
 
 
 def main() -> None:

@@ -95,6 +95,10 @@ pub struct Prompts {
     pub goodbye: String,
     /// What the turn policy knows about the language of the call.
     pub word_lists: WordLists,
+    /// The BCP 47 tag of that language. Calls start in it.
+    pub language: String,
+    /// The prompts of each other language to which [`Reply::switch_language`] may switch.
+    pub translations: Vec<Prompts>,
 }
 
 impl Prompts {
@@ -102,6 +106,8 @@ impl Prompts {
     pub fn with_greeting(greeting: impl Into<String>) -> Self {
         Self {
             greeting: greeting.into(),
+            language: kiln_protocol::DEFAULT_LANGUAGE.into(),
+            translations: Vec::new(),
             word_lists: spoken::build_english_word_lists(),
             filler: "One moment please.".into(),
             still_there: "Are you still there?".into(),

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::Prompts;
+use kiln_protocol::worker::AgentDescription;
+
+use crate::{Prompts, WordLists};
 
 /// A table of prompts is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +37,25 @@ impl Prompts {
         has_greeting
             .then_some(prompts)
             .ok_or(PromptError::MissingGreeting)
+    }
+
+    /// Builds the prompts that a worker has declared.
+    pub fn from_description(description: &AgentDescription) -> Result<Self, PromptError> {
+        let build_prompts = |language: &str, texts, word_lists: &Option<WordLists>| {
+            let prompts = Self::from_texts(texts)?;
+            Ok(Self {
+                language: language.into(),
+                word_lists: word_lists.clone().unwrap_or(prompts.word_lists),
+                ..prompts
+            })
+        };
+        let translations = (description.translations.iter())
+            .map(|(tag, texts)| build_prompts(tag, &texts.prompts, &texts.word_lists));
+        let language = (description.language.as_deref()).unwrap_or(kiln_protocol::DEFAULT_LANGUAGE);
+        Ok(Self {
+            translations: translations.collect::<Result<_, _>>()?,
+            ..build_prompts(language, &description.prompts, &description.word_lists)?
+        })
     }
 
     /// Returns the texts by their field names.

@@ -108,6 +108,13 @@ impl Reply {
         self
     }
 
+    /// Speaks this reply, and continues the call, in `language`: that of the agent's
+    /// [`Prompts`](crate::Prompts) or of one of their translations.
+    pub fn switch_language(mut self, language: impl Into<String>) -> Self {
+        self.plan.language = Some(language.into());
+        self
+    }
+
     /// Adds a key by which operators can search for the call.
     pub fn with_label(mut self, name: impl Into<String>, value: impl Into<String>) -> Self {
         self.plan.labels.insert(name.into(), value.into());

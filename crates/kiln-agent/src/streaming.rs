@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use kiln_protocol::dialogue::AgentId;
-use kiln_protocol::worker::AgentDescription;
+use kiln_protocol::worker::{AgentDescription, Translation};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -209,6 +209,16 @@ impl AnyAgent {
             },
             prompts: self.prompts.list_texts(),
             word_lists: Some(self.prompts.word_lists.clone()),
+            language: Some(self.prompts.language.clone()),
+            translations: (self.prompts.translations.iter())
+                .map(|prompts| {
+                    let translation = Translation {
+                        prompts: prompts.list_texts(),
+                        word_lists: Some(prompts.word_lists.clone()),
+                    };
+                    (prompts.language.clone(), translation)
+                })
+                .collect(),
         }
     }
 

@@ -1,15 +1,18 @@
 //! Maps the client's playout positions to the words of each reply that the caller has heard.
 
-use kiln_protocol::Epoch;
 use kiln_protocol::dialogue::HeardReply;
 use kiln_protocol::record::{
-    EpochCause, EpochRaised, PlayoutPosition, Record, SegmentStarted, StepCommitted, record::Kind,
+    EpochCause, EpochRaised, PlayoutPosition, Record, SegmentStarted, SegmentTimed, StepCommitted,
+    record::Kind,
 };
+use kiln_protocol::{Epoch, has_word_times};
 
-use crate::commit::StepId;
+use crate::commit::{StepId, count_words};
 
 /// Bounds the input of a step on a call that repeats fillers.
 const MAX_PROMPTS: usize = 16;
+/// At 170 words a minute.
+const TYPICAL_WORD_FRAMES: u32 = 18;
 
 /// A committed reply.
 #[derive(Debug, serde::Deserialize, serde::Serialize)]
@@ -29,12 +32,27 @@ pub(crate) struct Reply {
 struct Segment {
     epoch: Epoch,
     first_word_index: u32,
-    /// The index in the epoch after each word's last frame.
+    word_count: u32,
+    first_frame_index: u32,
+    /// The index in the epoch after each word's last frame. Empty until `tts` has given the length.
     word_end_indexes: Vec<u32>,
+    has_word_times: bool,
     /// Frames of the epoch that had been played when it was cancelled.
     final_frame_count: u32,
     /// Later frames of the epoch may not hold their words, because `tts` failed.
     valid_frame_count: u32,
+}
+
+impl Segment {
+    fn set_times(&mut self, word_frame_counts: &[u32]) {
+        let end_indexes =
+            (word_frame_counts.iter()).scan(self.first_frame_index, |index, count| {
+                *index = index.saturating_add(*count);
+                Some(*index)
+            });
+        self.word_end_indexes = end_indexes.collect();
+        self.has_word_times = has_word_times(word_frame_counts);
+    }
 }
 
 impl Reply {
@@ -51,21 +69,26 @@ impl Reply {
     }
 
     pub fn add_segment(&mut self, started: &SegmentStarted) {
-        let word_end_indexes =
-            started
-                .word_frame_counts
-                .iter()
-                .scan(started.first_frame_index, |index, count| {
-                    *index = index.saturating_add(*count);
-                    Some(*index)
-                });
-        self.segments.push(Segment {
+        let mut segment = Segment {
             epoch: started.epoch,
             first_word_index: started.first_word_index(),
-            word_end_indexes: word_end_indexes.collect(),
+            word_count: count_words(&started.text),
+            first_frame_index: started.first_frame_index,
+            word_end_indexes: Vec::new(),
+            has_word_times: false,
             final_frame_count: 0,
             valid_frame_count: u32::MAX,
-        });
+        };
+        segment.set_times(&started.word_frame_counts);
+        self.segments.push(segment);
+    }
+
+    pub fn add_times(&mut self, timed: &SegmentTimed) {
+        if let Some(segment) = self.segments.last_mut()
+            && (segment.epoch, segment.first_frame_index) == (timed.epoch, timed.first_frame_index)
+        {
+            segment.set_times(&timed.word_frame_counts);
+        }
     }
 
     /// Notes that the live epoch was cancelled.
@@ -103,6 +126,28 @@ impl Reply {
             .max()
             .unwrap_or(0)
             .min(self.word_count)
+    }
+
+    /// Returns an upper bound of the same. A word without a time may be as short as one frame.
+    pub fn count_possibly_heard_words(&self, played: PlayoutPosition) -> u32 {
+        self.count_words_at_rate(played, 1)
+    }
+
+    /// Returns the likeliest count, which is no evidence.
+    pub fn estimate_heard_words(&self, played: PlayoutPosition) -> u32 {
+        self.count_words_at_rate(played, TYPICAL_WORD_FRAMES)
+    }
+
+    /// Counts the heard words, with `word_frame_count` frames for each word without a time.
+    fn count_words_at_rate(&self, played: PlayoutPosition, word_frame_count: u32) -> u32 {
+        let untimed_segments = (self.segments.iter())
+            .filter(|segment| !segment.has_word_times && segment.epoch == played.epoch);
+        let counts = untimed_segments.filter_map(|segment| {
+            let frame_count = played.frame_count.checked_sub(segment.first_frame_index)?;
+            let count = (frame_count / word_frame_count).min(segment.word_count.checked_sub(1)?);
+            Some(segment.first_word_index + count)
+        });
+        counts.fold(self.count_heard_words(played), u32::max)
     }
 
     pub fn handle_gap(&mut self) {

@@ -19,6 +19,7 @@ use crate::consent::find_unspoken_request;
 use crate::heard::{PlayedPrompts, Reply};
 use crate::policy::PauseStatistics;
 use crate::timing::FRAME_MS;
+use crate::{Context, Prompts};
 
 /// Speech that begins before the caller has heard more words than this continues the last turn.
 const MAX_WORDS_BEFORE_CONTINUATION: u32 = 2;
@@ -49,6 +50,8 @@ pub(crate) struct History {
     input_state_version: Option<u32>,
     /// The steps whose plans changed `state_version`.
     version_changes: Vec<(StepId, u32)>,
+    /// The steps whose plans switched the language.
+    language_changes: Vec<(StepId, String)>,
     expectation: Expectation,
     /// Only a turn of the caller or a failed transfer cancels it.
     pub ending: Ending,
@@ -180,6 +183,9 @@ impl History {
                     reply.add_segment(segment);
                 }
             }
+            Some(Kind::SegmentTimed(timed)) => {
+                (self.replies.iter_mut()).for_each(|reply| reply.add_times(timed))
+            }
             Some(Kind::SegmentStarted(prompt)) if prompt.first_frame_index == 0 => {
                 let frame_count = prompt.word_frame_counts.iter().sum();
                 self.greeting_end = Some(PlayoutPosition {
@@ -260,6 +266,9 @@ impl History {
             .revocable_turn
             .take()
             .filter(|_| commit.continues_previous_turn());
+        if revoked_turn.is_some() {
+            (self.language_changes).retain(|(id, _)| id.turn != self.last_step.turn);
+        }
         self.input_state_version =
             (revoked_turn.as_ref()).map_or(self.state_version, |(input, _)| input.state_version);
         if commit.step == 0 {
@@ -330,6 +339,11 @@ impl History {
         if std::mem::replace(&mut self.state_version, version) != version {
             (self.version_changes).push((self.last_step, version.unwrap_or(0)));
         }
+        if let Some(language) = &plan.language
+            && self.get_language() != Some(language)
+        {
+            (self.language_changes).push((self.last_step, language.clone()));
+        }
         self.expectation = plan.expectation;
         if commit.step == 0 || self.ending == Ending::Continue {
             self.ending = plan.ending();
@@ -365,6 +379,22 @@ impl History {
         }
         self.results
             .retain(|result| !commit.input.results.contains(result));
+    }
+
+    /// Returns the language that a plan has switched to.
+    pub fn get_language(&self) -> Option<&str> {
+        self.get_step_language(self.last_step)
+    }
+
+    /// The same for the reply of step `id`.
+    pub fn get_step_language(&self, id: StepId) -> Option<&str> {
+        let change = self.language_changes.iter().rfind(|change| change.0 <= id);
+        change.map(|(_, language)| language.as_str())
+    }
+
+    /// Returns the fixed prompts and word lists of the call's language.
+    pub fn get_prompts<'a>(&self, context: &'a Context) -> &'a Prompts {
+        context.prompts.get_translation(self.get_language())
     }
 
     /// Returns the version of the agent that planned action `id`.
@@ -440,7 +470,7 @@ impl History {
     /// Returns the last turn if speech that began with the client at `played` continues it.
     fn find_continued_turn(&self, played: PlayoutPosition) -> Option<&(StepInput, Expectation)> {
         let reply = self.replies.first()?;
-        let heard_word_count = reply.count_heard_words(played);
+        let heard_word_count = reply.estimate_heard_words(played);
         self.revocable_turn.as_ref().filter(|_| {
             self.lacks_plan
                 || ((heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION || self.is_provisional)

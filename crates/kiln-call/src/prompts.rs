@@ -1,8 +1,9 @@
 //! Fixed prompts, which answer no transcript and are synthesized before any call starts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kiln_protocol::Audio;
+use kiln_protocol::{Audio, has_word_times};
 
 use crate::policy::Lexicon;
 
@@ -55,12 +56,25 @@ pub struct Prompts {
     prompts: [Prompt; PromptKind::ALL.len()],
     /// The word lists of the prompts' language.
     pub lexicon: Lexicon,
+    /// The prompts of the agent's other languages, by tag.
+    pub translations: BTreeMap<String, Prompts>,
 }
 
 impl Prompts {
     /// Returns whether no prompt has audio, as until an agent's prompts are synthesized.
     pub(crate) fn is_empty(&self) -> bool {
         (PromptKind::ALL.into_iter()).all(|kind| self.get_prompt(kind).audio.is_empty())
+    }
+
+    /// Returns whether the `tts` workers that synthesized the prompts give no word times.
+    pub(crate) fn lacks_word_times(&self) -> bool {
+        (self.prompts.iter())
+            .any(|prompt| !prompt.audio.is_empty() && !has_word_times(&prompt.word_frame_counts))
+    }
+
+    /// Returns the prompts of `language`, or these if it has none.
+    pub(crate) fn get_translation(&self, language: Option<&str>) -> &Self {
+        (language.and_then(|language| self.translations.get(language))).unwrap_or(self)
     }
 
     /// Replaces the prompt of `kind`.

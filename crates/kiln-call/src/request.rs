@@ -39,6 +39,8 @@ pub struct StageRequest {
     /// For `reasoning`, the version of the agent that wrote the state. For `tool`, the version that
     /// planned the action.
     pub agent_version: u32,
+    /// For `asr` and `tts`, the language that a plan has switched to.
+    pub language: Option<String>,
     /// The stage and its input.
     pub body: RequestBody,
 }
@@ -137,6 +139,8 @@ pub(crate) struct Requester {
     pub turn: u32,
     /// What the agent had asked for when the newest utterance began.
     pub expected_answer: AnswerKind,
+    /// That of [`StageRequest`].
+    language: Option<String>,
     request_count: u32,
 }
 
@@ -146,8 +150,29 @@ impl Requester {
             epoch,
             turn: 0,
             expected_answer: AnswerKind::Open,
+            language: None,
             request_count: 0,
         }
+    }
+
+    pub fn set_language(&mut self, language: Option<&str>) {
+        if self.language.as_deref() != language {
+            self.language = language.map(String::from);
+        }
+    }
+
+    /// Starts a `tts` request, whose reply may switch to `language` before it is committed.
+    pub fn start_synthesis(
+        &mut self,
+        body: TtsRequest,
+        language: Option<String>,
+        urgency: Urgency,
+        context: &mut Context,
+    ) -> RequestId {
+        let call_language = std::mem::replace(&mut self.language, language);
+        let id = self.start_with_urgency(RequestBody::Tts(body), urgency, context);
+        self.language = call_language;
+        id
     }
 
     /// Starts a request whose input is final.
@@ -167,6 +192,8 @@ impl Requester {
     ) -> RequestId {
         self.request_count += 1;
         let id = RequestId(self.request_count);
+        let prompts = context.prompts.get_translation(self.language.as_deref());
+        let may_dictate_number = prompts.lexicon.number_length > 0;
         context.outputs.push(Output::Start(Box::new(StageRequest {
             id,
             epoch: self.epoch,
@@ -176,7 +203,8 @@ impl Requester {
             slack,
             reply_due,
             expected_answer: self.expected_answer,
-            may_dictate_number: context.prompts.lexicon.number_length > 0,
+            may_dictate_number,
+            language: self.language.clone(),
             agent_version: match &body {
                 RequestBody::Reasoning { input, .. } => input.state_version(),
                 RequestBody::Tool(action) => action.agent_version,

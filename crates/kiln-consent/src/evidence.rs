@@ -248,7 +248,7 @@ impl Evidence {
             (Some(Kind::SegmentStarted(segment)), Some(request))
                 if segment.turn.zip(segment.step) == Some(request.step_id) =>
             {
-                let word_count = segment.word_frame_counts.len() as u32;
+                let word_count = segment.text.split_whitespace().count() as u32;
                 request.are_terms_queued =
                     segment.first_word_index() + word_count >= request.terms_word_count;
             }

@@ -1,15 +1,16 @@
-//! The agents that a controller serves: their numbers and their fixed prompts.
+//! The agents that a controller serves: their numbers, voices and fixed prompts.
 
 use std::collections::BTreeMap;
 
 use kiln_call::{PromptKind, Prompts};
 use kiln_liveness::Budget;
 use kiln_protocol::dialogue::AgentId;
-use kiln_protocol::node::{NodeStatus, Problem};
+use kiln_protocol::node::{NodeStatus, Problem, Stage};
 use kiln_protocol::record::{Record, record};
 use kiln_protocol::worker::{Request, Response, request};
-use kiln_protocol::{DEFAULT_AGENT, Timestamp, normalize_dialled_number};
+use kiln_protocol::{DEFAULT_AGENT, DEFAULT_LANGUAGE, Timestamp, normalize_dialled_number};
 
+use crate::AgentVoices;
 use crate::admission::{Admission, AgentBudget};
 use crate::prompts::PromptSynthesis;
 use crate::scheduler::Scheduler;
@@ -30,15 +31,31 @@ impl CallAgent {
 #[derive(Default)]
 struct Agent {
     name: String,
-    /// The texts of the worker that connected last.
-    texts: Option<kiln_agent::Prompts>,
-    /// `texts` has changed since the last synthesis started.
-    needs_synthesis: bool,
-    synthesis: Option<(PromptSynthesis, Prompts)>,
+    voices: AgentVoices,
+    /// The language in which calls start, as declared by the worker that connected last.
+    language: Option<String>,
+    /// The named pools that calls start with, as indexes into `Agents::speech_pools`.
+    speech_pool_indexes: Vec<usize>,
     has_prompts: bool,
     budget: AgentBudget,
     /// While the agent is selected, its prompts are in the calls' context instead.
     prompts: Prompts,
+}
+
+/// The fixed prompts of one agent in one language.
+struct PromptSet {
+    agent: CallAgent,
+    texts: kiln_agent::Prompts,
+    /// `texts` has changed since the last synthesis started.
+    needs_synthesis: bool,
+    synthesis: Option<(PromptSynthesis, Prompts)>,
+}
+
+/// A named `asr` or `tts` pool, which limits the calls of the named agents that start with it.
+struct SpeechPool {
+    stage: Stage,
+    name: String,
+    budget: AgentBudget,
 }
 
 pub(crate) struct Agents {
@@ -47,27 +64,78 @@ pub(crate) struct Agents {
     /// By normalized number, and `*`.
     routes: BTreeMap<String, CallAgent>,
     selected_index: u32,
+    prompt_sets: Vec<PromptSet>,
+    speech_pools: Vec<SpeechPool>,
 }
 
 impl Agents {
     /// `routes` has agents' names by number.
-    pub fn new(routes: BTreeMap<String, String>, default_texts: &kiln_agent::Prompts) -> Self {
-        let default_agent = Agent {
-            name: DEFAULT_AGENT.into(),
-            texts: Some(default_texts.clone()),
-            needs_synthesis: true,
-            ..Default::default()
-        };
+    pub fn new(
+        routes: BTreeMap<String, String>,
+        voices: BTreeMap<String, AgentVoices>,
+        default_texts: &kiln_agent::Prompts,
+    ) -> Self {
         let mut agents = Self {
-            agents: vec![default_agent],
+            agents: Vec::new(),
             routes: BTreeMap::new(),
             selected_index: 0,
+            prompt_sets: Vec::new(),
+            speech_pools: Vec::new(),
         };
+        agents.declare_prompts(DEFAULT_AGENT, default_texts.clone());
         agents.routes = routes
             .into_iter()
             .map(|(number, name)| (number, agents.get_agent(&name)))
             .collect();
+        for (name, voices) in voices {
+            agents.set_voices(&name, voices);
+        }
         agents
+    }
+
+    fn set_voices(&mut self, name: &str, voices: AgentVoices) {
+        let index = self.get_agent(name).index as usize;
+        let (agent, pools) = (&mut self.agents[index], &mut self.speech_pools);
+        let voice = &voices.default;
+        for (stage, name) in [(Stage::Asr, &voice.asr_pool), (Stage::Tts, &voice.tts_pool)] {
+            let Some(name) = name.clone() else { continue };
+            let index = (pools.iter()).position(|pool| pool.stage == stage && pool.name == name);
+            agent.speech_pool_indexes.push(index.unwrap_or_else(|| {
+                let budget = AgentBudget::default();
+                pools.push(SpeechPool {
+                    stage,
+                    name,
+                    budget,
+                });
+                pools.len() - 1
+            }));
+        }
+        agent.voices = voices;
+    }
+
+    /// Notes the texts of the agent `name` in each of its languages.
+    fn declare_prompts(&mut self, name: &str, mut texts: kiln_agent::Prompts) {
+        let agent = self.get_agent(name);
+        let language = &mut self.agents[agent.index as usize].language;
+        let is_language_new =
+            language.replace(texts.language.clone()).as_ref() != Some(&texts.language);
+        let translations = std::mem::take(&mut texts.translations);
+        for texts in std::iter::once(texts).chain(translations) {
+            match (self.prompt_sets.iter_mut())
+                .find(|set| set.agent == agent && set.texts.language == texts.language)
+            {
+                Some(set) => {
+                    set.needs_synthesis |= is_language_new || set.texts != texts;
+                    set.texts = texts;
+                }
+                None => self.prompt_sets.push(PromptSet {
+                    agent,
+                    texts,
+                    needs_synthesis: true,
+                    synthesis: None,
+                }),
+            }
+        }
     }
 
     fn get_agent(&mut self, name: &str) -> CallAgent {
@@ -105,9 +173,10 @@ impl Agents {
         let route = route.copied().unwrap_or_default();
         let agent = &mut self.agents[route.index as usize];
         if route.index > 0 {
-            agent
-                .is_available(scheduler)
-                .then(|| agent.budget.add_call())?;
+            (agent.is_available(&self.speech_pools, scheduler)).then(|| agent.budget.add_call())?;
+            for &index in &agent.speech_pool_indexes {
+                self.speech_pools[index].budget.add_call();
+            }
         }
         Some(route)
     }
@@ -120,22 +189,37 @@ impl Agents {
         list_calls: impl Fn(CallAgent) -> Vec<usize>,
         now: Timestamp,
     ) {
-        for (agent, index) in self.agents.iter_mut().zip(0..).skip(1) {
-            let calls = (list_calls(CallAgent { index }).into_iter()).filter_map(|call_index| {
+        let record_sample = |budget: &mut AgentBudget, stage, name: &str, agents: &[CallAgent]| {
+            let calls = (agents.iter().copied().flat_map(&list_calls)).filter_map(|call_index| {
                 Some((
                     call_index,
                     admission.reservations.is_established(call_index, now)?,
                 ))
             });
             let mut sample =
-                scheduler.sample_agent(&agent.name, admission.count_controllers(), calls);
+                scheduler.sample_named_pool(stage, name, admission.count_controllers(), calls);
             let ringing_calls =
-                (admission.ringing_calls.iter()).filter(|call| call.agent.index == index);
+                (admission.ringing_calls.iter()).filter(|call| agents.contains(&call.agent));
             sample.call_count += ringing_calls.count() as u32;
-            (agent.budget).record_sample(
+            budget.record_sample(
                 sample,
                 admission.settings.planned_utilization,
                 admission.compute_share(),
+            );
+        };
+        for (agent, index) in self.agents.iter_mut().zip(0..).skip(1) {
+            let agents = [CallAgent { index }];
+            record_sample(&mut agent.budget, Stage::Reasoning, &agent.name, &agents);
+        }
+        for (pool_index, pool) in self.speech_pools.iter_mut().enumerate() {
+            let agents = (self.agents.iter().zip(0..))
+                .filter(|(agent, _)| agent.speech_pool_indexes.contains(&pool_index))
+                .map(|(_, index)| CallAgent { index });
+            record_sample(
+                &mut pool.budget,
+                pool.stage,
+                &pool.name,
+                &Vec::from_iter(agents),
             );
         }
     }
@@ -151,7 +235,7 @@ impl Agents {
     /// Returns the bits of the named agents whose calls can be served.
     pub fn compute_reachable_mask(&self, scheduler: &Scheduler) -> u64 {
         (self.agents.iter().zip(0..).skip(1))
-            .filter(|(agent, _)| scheduler.reaches_agent(&agent.name))
+            .filter(|(agent, _)| agent.is_reachable(&self.speech_pools, scheduler))
             .fold(0, |mask, (_, index)| mask | CallAgent { index }.get_mask())
     }
 
@@ -175,8 +259,29 @@ impl Agents {
         }
     }
 
-    /// Addresses a call's `reasoning` or `tool` request to `version` of its agent.
-    pub fn address_request(&self, agent: CallAgent, version: u32, mut request: Request) -> Request {
+    /// Addresses a call's `reasoning` or `tool` request to `version` of its agent, and gives an `asr` or
+    /// `tts` request the agent's options for the `language` that a plan has switched to.
+    pub fn address_request(
+        &self,
+        agent: CallAgent,
+        version: u32,
+        language: Option<String>,
+        mut request: Request,
+    ) -> Request {
+        let build_options = |stage| {
+            let agent = &self.agents[agent.index as usize];
+            let language = (language.as_ref().or(agent.language.as_ref())).or(agent
+                .voices
+                .default
+                .language
+                .as_ref());
+            (agent.voices).build_options(stage, language.map_or(DEFAULT_LANGUAGE, String::as_str))
+        };
+        match request.kind {
+            Some(request::Kind::Asr(_)) => request.speech = build_options(Stage::Asr),
+            Some(request::Kind::Tts(_)) => request.speech = build_options(Stage::Tts),
+            _ => {}
+        }
         match &mut request.kind {
             _ if agent == CallAgent::default() && version == 0 => return request,
             Some(request::Kind::Reasoning(input)) => input.state_version = Some(version),
@@ -193,24 +298,20 @@ impl Agents {
     /// Starts to synthesize the prompts that new workers have declared, or whose `tts` worker has left.
     pub fn advance_synthesis(&mut self, scheduler: &mut Scheduler, now: Timestamp) {
         while let Some((name, texts)) = scheduler.poll_declared_prompts() {
-            let index = self.get_agent(&name).index as usize;
-            let agent = &mut self.agents[index];
-            agent.needs_synthesis |= agent.texts.as_ref() != Some(&texts);
-            agent.texts = Some(texts);
+            self.declare_prompts(&name, texts);
         }
         let is_outdated = scheduler.prompt_sources.poll_outdated(now);
-        for (index, agent) in self.agents.iter_mut().enumerate() {
-            agent.needs_synthesis |= is_outdated;
-            if let (true, None, Some(texts)) =
-                (agent.needs_synthesis, &agent.synthesis, &agent.texts)
-            {
+        for (index, set) in self.prompt_sets.iter_mut().enumerate() {
+            set.needs_synthesis |= is_outdated;
+            if set.synthesis.is_none() && std::mem::take(&mut set.needs_synthesis) {
+                let agent = &mut self.agents[set.agent.index as usize];
+                let options = agent.voices.build_options(Stage::Tts, &set.texts.language);
+                let first_request_id = index * PromptKind::ALL.len();
                 let synthesis =
-                    PromptSynthesis::start(texts, index * PromptKind::ALL.len(), scheduler, now);
+                    PromptSynthesis::start(&set.texts, options, first_request_id, scheduler, now);
                 // Empty texts need no request.
-                agent.has_prompts |= synthesis.is_complete();
-                agent.synthesis =
-                    (!synthesis.is_complete()).then(|| (synthesis, Prompts::default()));
-                agent.needs_synthesis = false;
+                agent.has_prompts |= synthesis.is_complete() && agent.starts_with(set);
+                set.synthesis = (!synthesis.is_complete()).then(|| (synthesis, Prompts::default()));
             }
         }
     }
@@ -224,21 +325,25 @@ impl Agents {
         now: Timestamp,
     ) {
         let index = response.request_id as usize / PromptKind::ALL.len();
-        self.select_prompts(
-            CallAgent {
-                index: index as u32,
-            },
-            active_prompts,
-        );
-        let agent = &mut self.agents[index];
-        if let Some((synthesis, prompts)) = &mut agent.synthesis {
+        self.select_prompts(self.prompt_sets[index].agent, active_prompts);
+        let set = &mut self.prompt_sets[index];
+        if let Some((synthesis, prompts)) = &mut set.synthesis {
             synthesis.handle_response(response, prompts, scheduler, now);
         }
-        if let Some((_, prompts)) = agent
-            .synthesis
-            .take_if(|(synthesis, _)| synthesis.is_complete())
+        if let Some((_, mut prompts)) =
+            (set.synthesis).take_if(|(synthesis, _)| synthesis.is_complete())
         {
-            (*active_prompts, agent.has_prompts) = (prompts, true);
+            let (agent, language) = (
+                &mut self.agents[set.agent.index as usize],
+                &set.texts.language,
+            );
+            if agent.starts_with(set) {
+                prompts.translations = std::mem::take(&mut active_prompts.translations);
+                prompts.translations.remove(language);
+                (*active_prompts, agent.has_prompts) = (prompts, true);
+            } else {
+                (active_prompts.translations).insert(language.clone(), prompts);
+            }
         }
     }
 
@@ -251,7 +356,7 @@ impl Agents {
             let budget = agent.budget.get_budget();
             let name = format!("agent_call_budget{{agent={:?}}}", agent.name);
             status.gauges.insert(name, budget.limit.into());
-            if !agent.is_available(scheduler) {
+            if !agent.is_available(&self.speech_pools, scheduler) {
                 status.problems.push(Problem {
                     kind: "agent_unavailable".into(),
                     subject: agent.name.clone(),
@@ -263,7 +368,20 @@ impl Agents {
 }
 
 impl Agent {
-    fn is_available(&self, scheduler: &Scheduler) -> bool {
-        self.has_prompts && scheduler.reaches_agent(&self.name) && self.budget.has_room()
+    fn starts_with(&self, set: &PromptSet) -> bool {
+        self.language.as_ref() == Some(&set.texts.language)
+    }
+
+    fn is_reachable(&self, pools: &[SpeechPool], scheduler: &Scheduler) -> bool {
+        let mut pools = self.speech_pool_indexes.iter().map(|index| &pools[*index]);
+        scheduler.reaches_agent(&self.name)
+            && pools.all(|pool| scheduler.reaches_pool(pool.stage, &pool.name))
+    }
+
+    fn is_available(&self, pools: &[SpeechPool], scheduler: &Scheduler) -> bool {
+        self.has_prompts
+            && self.is_reachable(pools, scheduler)
+            && self.budget.has_room()
+            && (self.speech_pool_indexes.iter()).all(|index| pools[*index].budget.has_room())
     }
 }

@@ -23,6 +23,7 @@ mod output;
 mod prompts;
 mod scheduler;
 mod settings;
+mod voices;
 
 pub use controller::Controller;
 pub use driver::run;
@@ -30,3 +31,4 @@ pub use error::SettingsError;
 pub use kiln_liveness::{Budget, Resource};
 pub use output::Output;
 pub use settings::{AdmissionSettings, ProcessSettings, SchedulerSettings, Settings, SlotsPerCall};
+pub use voices::{AgentVoices, Voice};

@@ -1,11 +1,11 @@
-//! Synthesizes the fixed prompts of one agent.
+//! Synthesizes the fixed prompts of one agent in one language.
 
 use std::time::Duration;
 
 use kiln_call::policy::Lexicon;
 use kiln_call::{Prompt, PromptKind, Prompts};
 use kiln_protocol::frame::parse_packed;
-use kiln_protocol::worker::{Request, Response, TtsRequest, request, response};
+use kiln_protocol::worker::{Request, Response, SpeechOptions, TtsRequest, request, response};
 use kiln_protocol::{Audio, ConnectionId, Timestamp};
 use rustc_hash::FxHashSet;
 
@@ -58,11 +58,13 @@ pub(crate) struct PromptSynthesis {
     first_request_id: usize,
     /// Moves to the calls' prompts with the first response.
     lexicon: Option<Lexicon>,
+    options: Option<Box<SpeechOptions>>,
 }
 
 impl PromptSynthesis {
     pub fn start(
         texts: &kiln_agent::Prompts,
+        options: Option<Box<SpeechOptions>>,
         first_request_id: usize,
         scheduler: &mut Scheduler,
         now: Timestamp,
@@ -84,6 +86,7 @@ impl PromptSynthesis {
             completed_count: 0,
             first_request_id,
             lexicon,
+            options,
         };
         for (index, text) in texts.iter().enumerate() {
             if text.trim().is_empty() {
@@ -154,6 +157,7 @@ impl PromptSynthesis {
         let request = Request {
             request_id: (self.first_request_id + index) as u64,
             confidence: 1.0,
+            speech: self.options.clone(),
             kind: Some(request::Kind::Tts(tts)),
             ..Default::default()
         };

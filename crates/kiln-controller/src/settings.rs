@@ -21,6 +21,9 @@ pub struct Settings {
     /// The name of the agent for each normalized dialled number, and for `*`.
     #[serde(skip)]
     pub agent_routes: std::collections::BTreeMap<String, String>,
+    /// The speech settings by the agent's name.
+    #[serde(skip)]
+    pub agent_voices: std::collections::BTreeMap<String, crate::AgentVoices>,
 }
 
 /// Limits on new calls. Takeovers are exempt.

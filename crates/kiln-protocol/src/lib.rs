@@ -11,6 +11,7 @@ mod histogram;
 mod ids;
 mod names;
 mod prefetch;
+mod segment;
 mod time;
 mod transcript;
 mod validation;
@@ -20,6 +21,7 @@ pub use frame::{Audio, FRAME_BYTES, FRAME_DURATION};
 pub use ids::{CallId, Epoch, ParseCallIdError};
 pub use prefetch::prefetch_bytes;
 pub use prost::Message;
+pub use segment::has_word_times;
 pub use time::Timestamp;
 pub use transcript::split_transcript;
 pub use validation::{InvalidResponse, ResponseValidator};
@@ -51,6 +53,9 @@ pub fn hash_transcript(transcript: &str) -> u32 {
 
 /// The name of the agent that the cluster's own binary is built with.
 pub const DEFAULT_AGENT: &str = "default";
+
+/// The language of an agent that names none.
+pub const DEFAULT_LANGUAGE: &str = "en";
 
 /// The label by which an agent says whether its caller may object to another call's action. It is no search key.
 pub const OBJECTION_LABEL: &str = "objection";

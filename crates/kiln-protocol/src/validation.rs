@@ -19,7 +19,7 @@ pub enum InvalidResponse {
     #[error("score is not between 0 and 1")]
     ScoreOutOfRange,
     /// The word marks do not match the text.
-    #[error("the first chunk has {0} word_frame_counts, expected one for each of {1} words")]
+    #[error("a chunk has {0} word_frame_counts, expected one for each of {1} words")]
     WrongMarkCount(usize, usize),
     /// The word marks describe no audio, or too much.
     #[error("word_frame_counts sum to {0} frames, expected 1 to {MAX_SPEECH_FRAMES}")]
@@ -27,15 +27,19 @@ pub enum InvalidResponse {
     /// The audio does not match the word marks.
     #[error("the audio has {0} bytes, but word_frame_counts describe {1}")]
     WrongAudioLength(usize, usize),
+    /// Audio without word marks is too short for its text, or too long.
+    #[error("the audio has {0} frames, expected {1} to {MAX_SPEECH_FRAMES} for its text")]
+    ImplausibleAudioLength(usize, usize),
 }
 
 /// Validates the responses of one worker to one request.
 ///
 /// The `tts` chunks that it accepts hold whole frames, exactly as many in all as the word marks
 /// describe. The last frame arrives only with `is_last`, so a clause that has played in full is valid.
+/// Exactly one chunk has word marks. If the worker sends none, the last gives all frames to the first word.
 #[derive(Debug, Default)]
 pub struct ResponseValidator {
-    /// The length that the word marks describe; `None` before the first chunk.
+    /// The length that the word marks describe; `None` until a chunk has them.
     expected_byte_count: Option<usize>,
     received_byte_count: usize,
     withheld_audio: Bytes,
@@ -66,19 +70,26 @@ impl ResponseValidator {
         text: &str,
         chunk: &mut AudioChunk,
     ) -> Result<(), InvalidResponse> {
-        let expected = match self.expected_byte_count {
-            Some(expected) => {
-                chunk.word_frame_counts.clear();
-                expected
-            }
-            None => count_marked_bytes(text, &chunk.word_frame_counts)?,
-        };
-        self.expected_byte_count = Some(expected);
         let forwarded = self.received_byte_count - self.withheld_audio.len();
         self.received_byte_count += chunk.audio.len();
         let received = self.received_byte_count;
-        // Marks are rounded to frames.
-        if received.abs_diff(expected) >= FRAME_BYTES && (chunk.is_last || received > expected) {
+        let frame_count = received.div_ceil(FRAME_BYTES);
+        if self.expected_byte_count.is_some() {
+            chunk.word_frame_counts.clear();
+        } else if chunk.is_last || !chunk.word_frame_counts.is_empty() {
+            if chunk.word_frame_counts.is_empty() {
+                chunk.word_frame_counts = build_clause_marks(text, frame_count)?;
+            }
+            self.expected_byte_count = Some(count_marked_bytes(text, &chunk.word_frame_counts)?);
+        } else if frame_count as u64 > MAX_SPEECH_FRAMES {
+            return Err(InvalidResponse::ImplausibleAudioLength(frame_count, 0));
+        }
+        let expected = self.expected_byte_count.unwrap_or(received);
+        // Marks are rounded to frames. Late ones must leave a frame for the last chunk.
+        let is_mismatch = received.abs_diff(expected) >= FRAME_BYTES;
+        if (is_mismatch && (chunk.is_last || received > expected))
+            || (forwarded > 0 && forwarded >= expected && !chunk.is_last)
+        {
             return Err(InvalidResponse::WrongAudioLength(received, expected));
         }
         let end = match chunk.is_last {
@@ -93,6 +104,18 @@ impl ResponseValidator {
         self.withheld_audio = chunk.audio.split_off(end - forwarded);
         Ok(())
     }
+}
+
+/// Returns the marks of a clause without word times. Nothing else can show that its audio was
+/// truncated, so it needs one frame for each letter, which is a third of a normal duration.
+fn build_clause_marks(text: &str, frame_count: usize) -> Result<Vec<u32>, InvalidResponse> {
+    let min_frame_count = text.chars().filter(|c| c.is_alphanumeric()).count();
+    if frame_count < min_frame_count {
+        let error = InvalidResponse::ImplausibleAudioLength(frame_count, min_frame_count);
+        return Err(error);
+    }
+    let counts = std::iter::once(frame_count as u32).chain(std::iter::repeat(0));
+    Ok(counts.take(text.split_whitespace().count()).collect())
 }
 
 fn count_marked_bytes(text: &str, word_frame_counts: &[u32]) -> Result<usize, InvalidResponse> {
@@ -154,7 +177,8 @@ mod tests {
         for (marks, byte_count, expected) in [
             (&[8, 12][..], 3_040, WrongAudioLength(3_040, 3_200)),
             (&[8, 12], 3_360, WrongAudioLength(3_360, 3_200)),
-            (&[], 3_200, WrongMarkCount(0, 2)),
+            (&[], 800, ImplausibleAudioLength(5, 8)),
+            (&[], 480_800, ImplausibleAudioLength(3_005, 0)),
             (&[20], 3_200, WrongMarkCount(1, 2)),
             (&[0, 0], 0, DurationOutOfRange(0)),
             (&[u32::MAX, 1], 3_200, DurationOutOfRange(1 << 32)),
@@ -163,6 +187,26 @@ mod tests {
                 validate_speech(marks, &vec![0; byte_count], 800),
                 Err(expected)
             );
+        }
+    }
+
+    #[test]
+    fn marks_may_arrive_in_any_chunk_or_never() {
+        for (marked_index, expected) in [(1, [8, 12]), (3, [8, 12]), (4, [8, 12]), (5, [20, 0])] {
+            let mut validator = ResponseValidator::default();
+            let chunks = [0, 1, 2, 3, 4].map(|index| {
+                let mut chunk = AudioChunk {
+                    audio: vec![0; 800 * usize::from(index < 4)].into(),
+                    word_frame_counts: [8, 12].repeat(usize::from(index == marked_index)),
+                    is_last: index == 4,
+                };
+                validator.validate_chunk("two words", &mut chunk).unwrap();
+                chunk
+            });
+            let marks = chunks.iter().flat_map(|chunk| &chunk.word_frame_counts);
+            assert!(marks.eq(&expected));
+            assert_eq!(chunks[0].audio.len(), 640);
+            assert_eq!(chunks[4].audio.len(), FRAME_BYTES);
         }
     }
 

@@ -29,6 +29,9 @@ pub struct Settings {
     /// For `reasoning` and `tool`: the agent that this worker serves, if not version 0 of the default one.
     #[serde(skip)]
     pub agent: Option<AgentDescription>,
+    /// For `asr` and `tts`: the named pool that this worker belongs to.
+    #[serde(skip)]
+    pub pool: Option<String>,
 }
 
 impl Default for Settings {
@@ -37,6 +40,7 @@ impl Default for Settings {
             drain_timeout_ms: 15_000,
             new_subset: Arc::default(),
             agent: None,
+            pool: None,
         }
     }
 }
@@ -100,6 +104,7 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
             {
                 new_connections.swap_remove(index);
                 message.agent.clone_from(&settings.agent);
+                message.pool.clone_from(&settings.pool);
             }
             node.send(connection, &message);
         }

@@ -191,6 +191,7 @@ impl<M: Model> Worker<M> {
             controller,
             FromWorker {
                 agent: None,
+                pool: None,
                 load: Some(load),
                 responses,
                 echoed_clock_us: echoed_clock.map(Timestamp::as_micros),

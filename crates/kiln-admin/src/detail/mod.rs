@@ -166,9 +166,9 @@ fn describe_damage(log: &CallLog, recording: &Recording) -> Vec<String> {
     gaps.chain(lost_entries).collect()
 }
 
-/// Decodes `records`, omitting the carrier state.
+/// Decodes `records`, omitting the carrier state. Each segment gets the word times that were logged later.
 pub(crate) fn decode_records(records: &[LoggedRecord]) -> Result<Vec<Record>, Error> {
-    records
+    let mut records: Vec<Record> = records
         .iter()
         .map(|record| {
             Record::decode(record.body.clone()).map_err(|error| Error::Decode(error.to_string()))
@@ -182,7 +182,16 @@ pub(crate) fn decode_records(records: &[LoggedRecord]) -> Result<Vec<Record>, Er
                 })
             )
         })
-        .collect()
+        .collect::<Result<_, _>>()?;
+    let mut last_segment = None;
+    for record in &mut records {
+        match (&mut record.kind, &mut last_segment) {
+            (Some(Kind::SegmentStarted(segment)), _) => last_segment = Some(segment),
+            (Some(Kind::SegmentTimed(timed)), Some(segment)) => segment.apply_times(timed),
+            _ => {}
+        }
+    }
+    Ok(records)
 }
 
 pub(crate) fn to_milliseconds(frame_count: u32) -> u64 {

@@ -70,11 +70,11 @@ impl Playback {
 
     /// Returns the caller frame index for each frame of `segment` that was played.
     pub fn get_played_frames(&self, segment: &SegmentStarted) -> &[u32] {
-        let frame_count: usize = segment
-            .word_frame_counts
-            .iter()
-            .map(|&count| count as usize)
-            .sum();
+        // A segment whose length never became known is the last of its epoch.
+        let frame_count = match segment.word_frame_counts.as_slice() {
+            [] => usize::MAX,
+            counts => counts.iter().map(|&count| count as usize).sum(),
+        };
         let played = self
             .0
             .get(&segment.epoch)

@@ -71,12 +71,9 @@ impl Call {
     pub(super) fn log_playout(&mut self, context: &mut Context) {
         let frame_count = self.line.frame_count;
         while let Some(pending) = self.consents.speech.get_next_mark() {
-            let heard_count = (self.history.replies.iter())
-                .filter(|reply| reply.id == pending.step_id)
-                .map(|reply| reply.count_heard_words(self.playout.played))
-                .max();
-            let speech = &mut self.consents.speech;
-            match heard_count.and_then(|count| speech.poll_mark(count, frame_count)) {
+            let reply = (self.history.replies.iter()).rfind(|reply| reply.id == pending.step_id);
+            let (speech, position) = (&mut self.consents.speech, self.playout.played);
+            match reply.and_then(|reply| speech.poll_mark(reply, position, frame_count)) {
                 Some(played) => self.append_record(Kind::ConsentPlayed(played), context),
                 None => return self.wakeup.wake_at_frame(frame_count + 1),
             }

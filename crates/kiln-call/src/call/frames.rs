@@ -173,7 +173,9 @@ impl Call {
     /// Returns what the agent has asked a caller who starts to speak at `played`.
     fn find_expected_answer(&self, played: PlayoutPosition, context: &Context) -> AnswerKind {
         // A greeting has no plan. If the agent takes numbers unasked, callers start with one.
-        if self.history.last_step.turn == 0 && context.prompts.lexicon.number_length > 0 {
+        if self.history.last_step.turn == 0
+            && self.history.get_prompts(context).lexicon.number_length > 0
+        {
             return AnswerKind::Digits;
         }
         let text = TurnText {
@@ -253,7 +255,7 @@ impl Call {
             {
                 word.text = UNKNOWN_WORD.into();
             }
-            let lexicon = &context.prompts.lexicon;
+            let lexicon = &self.history.get_prompts(context).lexicon;
             // The first echo is transcribed before it is confirmed, and its words may be misrecognized.
             let has_echo_levels = !utterance.is_prominent
                 && !utterance.extent.exceeds_echo

@@ -317,6 +317,7 @@ impl Call {
                 return;
             }
             self.playout.remove_played_clips();
+            self.requester.set_language(self.history.get_language());
             self.advance_raises(context);
             self.late_speech.capture_context(
                 &self.recognizer,
@@ -421,8 +422,9 @@ impl Call {
     fn apply_record(&mut self, record: &Record, context: &Context) {
         self.history.apply_record(record);
         self.late_speech.apply_record(record);
-        self.repeat_requests.apply_record(record, &context.prompts);
-        self.due_prompt.apply_record(record, &context.prompts);
+        let prompts = self.history.get_prompts(context);
+        self.repeat_requests.apply_record(record, prompts);
+        self.due_prompt.apply_record(record, prompts);
         if let Some(kind) = &record.kind {
             let released = self
                 .consents

@@ -10,7 +10,7 @@ use super::Call;
 use super::turn::{OpenTurn, Wait};
 use crate::due_prompt::DuePrompt;
 use crate::timing::to_duration;
-use crate::{Context, PromptKind};
+use crate::{Context, PromptKind, Prompts};
 
 /// No filler starts this soon after a turn's wait, when the reply is about to be ready.
 const FILLER_GRACE: Duration = Duration::from_millis(600);
@@ -80,11 +80,17 @@ impl Silence {
     }
 
     /// Continues an earlier owner's wait for a reply. `record` was appended by `time`.
-    pub fn restore_fillers(&mut self, record: &Record, time: Timestamp, context: &Context) {
+    pub fn restore_fillers(
+        &mut self,
+        record: &Record,
+        prompts: &Prompts,
+        time: Timestamp,
+        context: &Context,
+    ) {
         match &record.kind {
             Some(Kind::SegmentStarted(segment))
                 if segment.is_fixed_prompt
-                    && segment.text == context.prompts.get_prompt(PromptKind::Filler).text =>
+                    && segment.text == prompts.get_prompt(PromptKind::Filler).text =>
             {
                 self.forget_old_fillers(time, context);
                 if self.late_since.is_none() {

@@ -67,6 +67,7 @@ fn get_retention(record: &Record) -> Retention {
         | Kind::StepCommitted(_)
         | Kind::ReplyExtended(_)
         | Kind::SegmentStarted(_)
+        | Kind::SegmentTimed(_)
         | Kind::GapDetected(_)
         | Kind::ActionFinished(_)
         | Kind::LeaseRenewed(_)

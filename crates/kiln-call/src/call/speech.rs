@@ -27,11 +27,13 @@ struct ReplyText<'a> {
     text: &'a str,
     is_complete: bool,
     transcript_hash: u32,
+    /// Without word times, the log can only show that a sentence was heard if a clause ends with it.
+    splits_sentences: bool,
 }
 
 impl ReplyText<'_> {
     /// Cuts a clause of `min_words` to `max_words` words at `requested_word_count`, and advances
-    /// that count. Only the end of the reply may be shorter, or up to two words longer.
+    /// that count. Only the end of the reply or a split sentence may be shorter, or up to two words longer.
     fn cut_clause(
         &self,
         requested_word_count: &mut u32,
@@ -44,13 +46,22 @@ impl ReplyText<'_> {
             .skip(*requested_word_count as usize)
             .collect();
         let max_words = max_words.max(min_words) as usize;
-        let ends_reply = self.is_complete && words.len() <= max_words + 2;
-        if words.is_empty() || (!ends_reply && words.len() < min_words as usize) {
+        let ends_sentence = |word: &&str| word.ends_with(['.', '?', '!']);
+        let sentence_length = (words.iter())
+            .take((max_words + 2) * usize::from(self.splits_sentences))
+            .position(ends_sentence)
+            .map(|index| index + 1);
+        let length = match sentence_length {
+            Some(length) => length,
+            None if self.is_complete && words.len() <= max_words + 2 => words.len(),
+            None if words.len() < min_words as usize => 0,
+            None => words.len().min(max_words),
+        };
+        if length == 0 {
             return None;
         }
-        if !ends_reply {
-            words.truncate(max_words);
-        }
+        let ends_reply = self.is_complete && length == words.len();
+        words.truncate(length);
         let request = TtsRequest {
             text: words.join(" "),
             step: self.id.step,
@@ -93,7 +104,7 @@ impl Call {
     }
 
     pub(super) fn queue_prompt(&mut self, kind: PromptKind, context: &Context) {
-        let prompt = context.prompts.get_prompt(kind);
+        let prompt = self.history.get_prompts(context).get_prompt(kind);
         if !prompt.audio.is_empty() {
             let first_word_index = match kind {
                 PromptKind::Greeting
@@ -142,12 +153,25 @@ impl Call {
         }
         context.metrics.synthesized_frames += (chunk.audio.len() / FRAME_BYTES) as u64;
         let is_awaited = !is_running && (clip.start_index.is_some() || clip.get_audio().is_empty());
-        if clip.handle_chunk(chunk, context).is_err() {
-            self.raise_epoch(EpochCause::StageFailure, context.now, context);
-        } else if !is_awaited && !clip.is_complete() {
-            return;
+        match clip.handle_chunk(chunk, self.requester.epoch, context) {
+            Err(_) => self.raise_epoch(EpochCause::StageFailure, context.now, context),
+            Ok(Some(timed)) => self.append_record(Kind::SegmentTimed(timed), context),
+            Ok(None) if !is_awaited && !clip.is_complete() => return,
+            Ok(None) => {}
         }
         self.advance_state(context);
+    }
+
+    /// Gives each clause the language of its plan, which may arrive after its words.
+    pub(super) fn assign_clause_languages(&mut self, context: &mut Context) {
+        for clip in &mut self.playout.clips {
+            let planned_language = (self.attempt.as_ref())
+                .filter(|attempt| clip.step_id == Some(attempt.id))
+                .and_then(|attempt| attempt.plan.as_ref()?.language.as_deref());
+            let language =
+                planned_language.or_else(|| self.history.get_step_language(clip.step_id?));
+            clip.set_language(language, context);
+        }
     }
 
     /// Cancels the audio of `tts` request `id`, which did not match its word marks. None of its
@@ -188,6 +212,7 @@ impl Call {
             }
             self.playout.clips.push_back(clip);
         }
+        self.assign_clause_languages(context);
         let confidence = self.attempt.as_ref().and_then(|attempt| attempt.confidence);
         let wait = turn.map(|turn| turn.wait).or(self.committed_wait);
         let urgency = Urgency {
@@ -204,6 +229,7 @@ impl Call {
     fn cut_speculative_clause(&mut self, turn: &OpenTurn, context: &Context) -> Option<Clip> {
         let settings = &context.settings;
         let start_at = self.estimate_wait_end(turn.wait.shorten(settings.synthesis_lead_ms));
+        let lacks_word_times = self.history.get_prompts(context).lacks_word_times();
         let attempt = self.attempt.as_mut()?;
         let is_first = attempt.requested_word_count == 0;
         let is_due = match settings.synthesis {
@@ -217,6 +243,7 @@ impl Call {
             text: &attempt.reply,
             is_complete: attempt.plan.is_some(),
             transcript_hash: hash_transcript(&attempt.input.transcript),
+            splits_sentences: lacks_word_times,
         })?;
         let max_words = if is_first {
             settings.first_clause_words
@@ -258,12 +285,14 @@ impl Call {
             }
         }
         self.extend_open_step(context);
+        let lacks_word_times = self.history.get_prompts(context).lacks_word_times();
         let reply = &mut self.history.replies[index];
         let text = ReplyText {
             id: reply.id,
             text: &reply.text,
             is_complete: Some(reply.id) != open_id,
             transcript_hash: self.history.transcript_hash,
+            splits_sentences: lacks_word_times,
         };
         text.cut_clause(
             &mut reply.requested_word_count,

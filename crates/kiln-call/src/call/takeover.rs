@@ -185,7 +185,9 @@ impl Call {
             self.actions.defer_retry(deferred, time.earliest);
         }
         self.consents.restore_storing_time(time.latest);
-        self.silence.restore_fillers(record, time.latest, context);
+        let prompts = self.history.get_prompts(context);
+        self.silence
+            .restore_fillers(record, prompts, time.latest, context);
         if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
             self.apply_durable_record(receipt, time, context);
         }

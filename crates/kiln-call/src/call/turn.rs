@@ -164,7 +164,7 @@ impl Call {
             .iter_prominent()
             .filter(|utterance| !utterance.words.is_empty())
         {
-            if !utterance.may_be_backchannel(&context.prompts.lexicon) {
+            if !utterance.may_be_backchannel(&self.history.get_prompts(context).lexicon) {
                 let score = self.recognizer.get_score(utterance.first_frame);
                 parts.push(TurnPart {
                     words: &utterance.words,
@@ -248,7 +248,7 @@ impl Call {
         let decision = context
             .settings
             .turn
-            .decide_wait(&pause, &context.prompts.lexicon);
+            .decide_wait(&pause, &self.history.get_prompts(context).lexicon);
         // A gap that hid a key would have left a typed number short.
         let typed_digits = words
             .iter()
@@ -258,11 +258,10 @@ impl Call {
             .trim_end_matches('#')
             .split_whitespace()
             .count();
-        let number_length = context
-            .settings
-            .turn
-            .get_number_length(pause.expectation, &context.prompts.lexicon)
-            as usize;
+        let number_length = context.settings.turn.get_number_length(
+            pause.expectation,
+            &self.history.get_prompts(context).lexicon,
+        ) as usize;
         input.has_gap &=
             number_length == 0 || [typed_digits.count(), key_count] != [number_length; 2];
         input.is_gap_short.take_if(|_| !input.has_gap);

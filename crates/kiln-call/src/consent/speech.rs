@@ -3,10 +3,12 @@
 use kiln_consent::{MAX_REQUEST_COUNT, Script, Template};
 use kiln_protocol::dialogue::{ActionId, AnswerKind, Ending, Plan, StepInput, Trigger};
 use kiln_protocol::record::{
-    ConsentMark, ConsentPlayed, ConsentStep, ConsentStepKind, PlayoutEvidence, StepCommitted,
+    ConsentMark, ConsentPlayed, ConsentStep, ConsentStepKind, PlayoutEvidence, PlayoutPosition,
+    StepCommitted,
 };
 
 use crate::commit::{StepId, count_words};
+use crate::heard::Reply;
 
 /// The end of a reply that comes from templates.
 #[derive(Debug)]
@@ -222,13 +224,18 @@ impl Speech {
         self.marks.get(self.logged_mark_count).copied()
     }
 
-    /// Returns the next mark if the client, which has played `heard_count` words by `frame_count`, has reached it.
-    pub fn poll_mark(&mut self, heard_count: u32, frame_count: u32) -> Option<ConsentPlayed> {
+    /// Returns the next mark if the client, which is at `played` in `reply` by `frame_count`, has reached it.
+    pub fn poll_mark(
+        &mut self,
+        reply: &Reply,
+        played: PlayoutPosition,
+        frame_count: u32,
+    ) -> Option<ConsentPlayed> {
         let pending = self.get_next_mark()?;
-        if heard_count < self.preface_word_count {
+        if reply.count_possibly_heard_words(played) < self.preface_word_count {
             self.terms_start_frame = Some(frame_count);
         }
-        (heard_count >= pending.word_count).then(|| ConsentPlayed {
+        (reply.count_heard_words(played) >= pending.word_count).then(|| ConsentPlayed {
             id: pending.action_id,
             mark: pending.mark.into(),
             terms_start_frame: (self.terms_start_frame)

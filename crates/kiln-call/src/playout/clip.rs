@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use kiln_protocol::record::SegmentTimed;
 use kiln_protocol::worker::{AudioChunk, TtsRequest};
-use kiln_protocol::{Audio, Timestamp};
+use kiln_protocol::{Audio, Epoch, Timestamp, has_word_times};
 
-use crate::commit::{DurableStep, StepId};
+use crate::commit::{DurableStep, StepId, count_words};
 use crate::request::{Requester, Urgency};
 use crate::timing::{Wakeup, compute_stage_backoff, to_duration};
-use crate::{Context, Output, Prompt, RequestBody, RequestId};
+use crate::{Context, Output, Prompt, RequestId};
 
 #[derive(Debug)]
 enum ClipAudio {
@@ -31,6 +32,12 @@ pub(crate) struct Clip {
     /// `None` once all audio has arrived.
     synthesis: Option<Box<Synthesis>>,
     pub text: String,
+    word_count: u32,
+    /// The rest of the `tts` request.
+    ends_reply: bool,
+    transcript_hash: Option<u32>,
+    language: Option<String>,
+    /// Empty until `tts` has sent them, or its last chunk.
     pub word_frame_counts: Vec<u32>,
 }
 
@@ -42,11 +49,12 @@ struct Synthesis {
     /// The timeout of `request`, or without one, when to send it.
     deadline: Timestamp,
     /// Frames that `request` has returned. A repeated request returns earlier frames again.
-    received_frame_count: usize,
+    /// `None` before its first chunk.
+    received_frame_count: Option<usize>,
     failure_count: u32,
 }
 
-/// A repeated request returned different speech, which cannot continue the earlier audio.
+/// A repeated request may return different speech, which cannot continue the earlier audio.
 #[derive(Debug)]
 pub(crate) struct InconsistentAudio;
 
@@ -70,6 +78,10 @@ impl Clip {
             first_word_index: 0,
             synthesis: None,
             text: prompt.text.clone(),
+            word_count: word_frame_counts.len() as u32,
+            ends_reply: true,
+            transcript_hash: None,
+            language: None,
             word_frame_counts,
         }
     }
@@ -82,13 +94,17 @@ impl Clip {
             step_id: Some(step_id),
             first_word_index: body.first_word_index,
             text: body.text.clone(),
+            word_count: count_words(&body.text),
+            ends_reply: body.ends_reply,
+            transcript_hash: body.transcript_hash,
+            language: None,
             word_frame_counts: Vec::new(),
             synthesis: Some(Box::new(Synthesis {
                 body,
                 request: None,
                 is_speculative: false,
                 deadline: Timestamp::ZERO,
-                received_frame_count: 0,
+                received_frame_count: None,
                 failure_count: 0,
             })),
         }
@@ -111,10 +127,7 @@ impl Clip {
     pub fn is_authorized(&self, proof: Option<DurableStep>) -> bool {
         self.step_id.is_none_or(|id| {
             proof.is_some_and(|proof| {
-                proof.covers_words(
-                    id,
-                    self.first_word_index + self.word_frame_counts.len() as u32,
-                )
+                proof.covers_words(id, self.first_word_index + self.word_count)
             })
         })
     }
@@ -158,13 +171,37 @@ impl Clip {
                 // Speculation that a worker has shed waits for the final transcript.
                 return;
             } else {
-                let body = RequestBody::Tts(synthesis.body.clone());
-                synthesis.request = Some(requester.start_with_urgency(body, urgency, context));
+                let (body, language) = (synthesis.body.clone(), self.language.clone());
+                synthesis.request =
+                    Some(requester.start_synthesis(body, language, urgency, context));
                 synthesis.is_speculative = urgency.confidence.is_some();
-                synthesis.received_frame_count = 0;
+                synthesis.received_frame_count = None;
                 synthesis.deadline = context.now + to_duration(context.settings.stage_timeout_ms);
             }
         }
+    }
+
+    /// Synthesizes a clause that has not started in `language`, again if it had another.
+    pub fn set_language(&mut self, language: Option<&str>, context: &mut Context) {
+        let Some(step_id) = self.step_id else {
+            return;
+        };
+        if self.start_index.is_some() || self.language.as_deref() == language {
+            return;
+        }
+        let request = (self.synthesis.as_ref()).and_then(|synthesis| synthesis.request);
+        context.outputs.extend(request.map(Output::Abort));
+        let body = TtsRequest {
+            text: std::mem::take(&mut self.text),
+            step: step_id.step,
+            first_word_index: self.first_word_index,
+            ends_reply: self.ends_reply,
+            transcript_hash: self.transcript_hash,
+        };
+        *self = Self {
+            language: language.map(String::from),
+            ..Self::from_request(step_id, body)
+        };
     }
 
     pub fn clear_audio(&mut self) {
@@ -177,40 +214,50 @@ impl Clip {
         }
     }
 
-    /// Adds a chunk that a [`kiln_protocol::ResponseValidator`] has accepted.
+    /// Adds a chunk that a [`kiln_protocol::ResponseValidator`] has accepted. Returns the record
+    /// to append if the clip has started without the chunk's word times.
     pub fn handle_chunk(
         &mut self,
         chunk: AudioChunk,
+        epoch: Epoch,
         context: &Context,
-    ) -> Result<(), InconsistentAudio> {
+    ) -> Result<Option<SegmentTimed>, InconsistentAudio> {
         let (Some(synthesis), ClipAudio::Owned(audio)) = (&mut self.synthesis, &mut self.audio)
         else {
-            return Ok(());
+            return Ok(None);
         };
         self.first_audio_at.get_or_insert(context.now);
-        if !chunk.word_frame_counts.is_empty() {
-            if self.start_index.is_none() {
+        let mut timed = None;
+        let counts = chunk.word_frame_counts;
+        match (synthesis.received_frame_count, self.start_index) {
+            (None, None) => {
                 audio.clear();
-                let frame_count: usize = chunk
-                    .word_frame_counts
-                    .iter()
-                    .map(|count| *count as usize)
-                    .sum();
-                audio.reserve_exact(frame_count);
-                self.word_frame_counts = chunk.word_frame_counts;
-            } else if chunk.word_frame_counts != self.word_frame_counts {
-                return Err(InconsistentAudio);
+                audio.reserve_exact(counts.iter().sum::<u32>() as usize);
+                self.word_frame_counts = counts;
+            }
+            // Only equal word times show that the audio is the same.
+            (None, Some(_)) if has_word_times(&counts) && counts == self.word_frame_counts => {}
+            (None, Some(_)) => return Err(InconsistentAudio),
+            (Some(_), _) if counts.is_empty() => {}
+            (Some(_), start_index) => {
+                timed = start_index.map(|first_frame_index| SegmentTimed {
+                    epoch,
+                    first_frame_index,
+                    word_frame_counts: counts.clone(),
+                });
+                self.word_frame_counts = counts;
             }
         }
         let (frames, _) = chunk.audio.as_chunks();
-        let repeated_count = audio.len().saturating_sub(synthesis.received_frame_count);
+        let received_count = synthesis.received_frame_count.get_or_insert(0);
+        let repeated_count = audio.len().saturating_sub(*received_count);
         audio.extend_from_slice(frames.get(repeated_count..).unwrap_or_default());
-        synthesis.received_frame_count += frames.len();
+        *received_count += frames.len();
         synthesis.deadline = context.now + to_duration(context.settings.stage_timeout_ms);
         if chunk.is_last {
             self.synthesis = None;
         }
-        Ok(())
+        Ok(timed)
     }
 }
 

@@ -37,7 +37,7 @@ pub struct Session {
 }
 
 /// The reference profile with each latency fixed at its median.
-fn build_constant_profile() -> Profile {
+pub fn build_constant_profile() -> Profile {
     let mut profile = Profile::reference();
     for latency in [
         &mut profile.asr.partial_delay_ms,

@@ -53,7 +53,7 @@ const CHUNK_FAULTS: [fn(&mut AudioChunk, u32); 4] = [
     |chunk, index| chunk.is_last |= index == 0,
     |chunk, index| chunk.audio = chunk.audio.repeat(1 + usize::from(index == 0)).into(),
     |chunk, index| chunk.audio = chunk.audio.repeat(usize::from(index != 1)).into(),
-    |chunk, _| chunk.word_frame_counts.clear(),
+    |chunk, index| chunk.word_frame_counts.extend((index == 0).then_some(0)),
 ];
 
 #[test]

@@ -139,7 +139,7 @@ impl Controller {
                 self.scheduler.fence_call(index, epoch, invalidated_at, now);
                 self.send_control(index, Control::Fence(epoch));
             }
-            Output::Start(request) => {
+            Output::Start(mut request) => {
                 let request_id = request.id.0.into();
                 let urgency = if request.reply_due != Timestamp::MAX {
                     match request.get_stage() {
@@ -156,6 +156,7 @@ impl Controller {
                     self.agents.address_request(
                         self.calls[index].agent,
                         request.agent_version,
+                        request.language.take(),
                         request.into_message(self.calls[index].call_id, request_id),
                     ),
                     urgency,

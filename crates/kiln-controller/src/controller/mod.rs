@@ -93,7 +93,7 @@ impl Controller {
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
         let mut scheduler = Scheduler::new(settings.scheduler, rng.random());
-        let mut agents = Agents::new(settings.agent_routes, prompts);
+        let mut agents = Agents::new(settings.agent_routes, settings.agent_voices, prompts);
         agents.advance_synthesis(&mut scheduler, now);
         let mut controller = Self {
             name: member.name.clone(),

@@ -84,9 +84,9 @@ impl Scheduler {
         let excess = reasoning - self.settings.speculation_max_utilization;
         LoadHint {
             min_speculation_confidence: (excess / SPECULATION_RAMP).max(0.0) as f32,
-            asr_compute_ms: self.pools[Stage::Asr as usize]
-                .latency
-                .compute_time
+            asr_compute_ms: (self.pools.iter().filter(|pool| pool.stage == Stage::Asr))
+                .filter_map(|pool| pool.latency.compute_time)
+                .max()
                 .map_or(0, |time| time.as_millis() as u32),
             has_tts_backlog: !self.pools[Stage::Tts as usize].deferred_jobs.is_empty(),
             is_tts_saturated: tts >= TTS_SATURATED_UTILIZATION,
@@ -96,10 +96,11 @@ impl Scheduler {
     pub fn add_to_status(&self, status: &mut NodeStatus) {
         for pool in &self.pools {
             let stage = pool.stage;
-            let agent_label = pool
-                .agent_name
-                .as_ref()
-                .map_or(String::new(), |name| format!(",agent={name:?}"));
+            let agent_label = match (&pool.name, pool.get_agent_name()) {
+                (_, Some(name)) => format!(",agent={name:?}"),
+                (Some(name), None) => format!(",pool={name:?}"),
+                (None, None) => String::new(),
+            };
             let build_name =
                 |name: &str| format!("{name}{{stage=\"{}\"{agent_label}}}", stage.name());
             let metrics = &pool.metrics;

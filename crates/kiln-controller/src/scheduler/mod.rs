@@ -142,10 +142,7 @@ impl Scheduler {
             _ => request.slack_ms.map(|_| now),
         };
         let mut job = Job::new(call_index, request, needed_at, now);
-        job.pool_index = self.get_pool_index(
-            job.stage,
-            job.request.agent.as_ref().map(|agent| agent.name.as_str()),
-        );
+        job.pool_index = self.get_pool_index(job.stage, job.get_pool_name());
         if let Some(budget) = self.failure_budgets.get_mut(&job.get_budget_key()) {
             job.budget = *budget;
             budget.last_worker = None;
@@ -169,6 +166,7 @@ impl Scheduler {
         let Some(job_index) = self.find_job(call_index, audio.request_id) else {
             return;
         };
+        let pool_index = self.jobs[job_index].pool_index;
         // Without a dispatch, the stream is about to fail and the call will replay it.
         let Some(dispatch) = self.jobs[job_index].dispatches.first_mut() else {
             return;
@@ -181,7 +179,7 @@ impl Scheduler {
         } else {
             0
         };
-        let batch = self.pools[Stage::Asr as usize].get_batch(
+        let batch = self.pools[pool_index].get_batch(
             dispatch.worker_index,
             now + Duration::from_millis(linger_ms),
         );
@@ -311,7 +309,8 @@ impl Scheduler {
                     .map_err(|_| ProtocolError::UnknownStage(load.stage))?;
                 let mut worker =
                     Worker::new(connection, std::mem::take(name), *is_local, load, now);
-                let (pool_index, agent_version) = self.register_agent(stage, message.agent)?;
+                let (pool_index, agent_version) =
+                    self.register_worker(stage, message.agent, message.pool)?;
                 worker.agent_version = agent_version;
                 let pool = &mut self.pools[pool_index];
                 let index = pool.workers.insert(worker);
@@ -361,9 +360,12 @@ impl Scheduler {
                 self.pools[pool_index].sample_utilization();
             }
             self.probe_after_silence(probe_timeout, now);
-            let pool_index = Stage::Asr as usize;
-            for index in self.pools[pool_index].list_workers_to_evacuate() {
-                self.withdraw_dispatches(pool_index, index, FailureCause::Capacity, now);
+            for pool_index in 0..self.pools.len() {
+                if self.pools[pool_index].stage == Stage::Asr {
+                    for index in self.pools[pool_index].list_workers_to_evacuate() {
+                        self.withdraw_dispatches(pool_index, index, FailureCause::Capacity, now);
+                    }
+                }
             }
         }
         while let Some(&Reverse((time, job_index))) = self.timers.peek()

@@ -55,8 +55,8 @@ pub(super) struct PoolMetrics {
 
 pub(super) struct Pool {
     pub stage: Stage,
-    /// `None` for the default agent and for the stages that all agents share.
-    pub agent_name: Option<String>,
+    /// The agent of a `reasoning` or `tool` pool, or the name of an `asr` or `tts` pool. `None` for the default ones.
+    pub name: Option<String>,
     /// A worker has declared a version above 0.
     pub has_versions: bool,
     pub workers: Slab<Worker>,
@@ -102,7 +102,7 @@ impl Pool {
     pub fn new(stage: Stage, settings: &SchedulerSettings) -> Self {
         Self {
             stage,
-            agent_name: None,
+            name: None,
             has_versions: false,
             workers: Slab::new(),
             monitor: LinkMonitor::new(Duration::from_millis(settings.probe_timeout_ms)),

@@ -668,11 +668,12 @@ fn invalid_response_never_reaches_the_call() {
     assert_ne!(second.worker, first.worker);
 
     fixture.send_response(&second, build_chunk(false));
-    let unmarked_audio = AudioChunk {
+    let mismarked_audio = AudioChunk {
         audio: vec![0; 800].into(),
+        word_frame_counts: vec![5],
         ..Default::default()
     };
-    fixture.send_response(&second, response::Kind::Chunk(unmarked_audio));
+    fixture.send_response(&second, response::Kind::Chunk(mismarked_audio));
     assert_eq!(fixture.take_responses(), [(1, false), (1, true)]);
     assert!(fixture.was_cancelled(&second));
 }
@@ -681,8 +682,13 @@ fn invalid_response_never_reaches_the_call() {
 fn prompt_with_invalid_audio_is_requested_once_a_second() {
     let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
     let texts = kiln_agent::Prompts::with_greeting("Hello.");
-    let mut synthesis =
-        crate::prompts::PromptSynthesis::start(&texts, 0, &mut fixture.scheduler, fixture.now);
+    let mut synthesis = crate::prompts::PromptSynthesis::start(
+        &texts,
+        None,
+        0,
+        &mut fixture.scheduler,
+        fixture.now,
+    );
     let (mut prompts, mut greeting_count) = (Default::default(), 0);
     for _ in 0..9_500 {
         fixture.advance_time(1);

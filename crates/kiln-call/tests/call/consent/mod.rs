@@ -12,6 +12,7 @@ mod playout_delay;
 mod playout_report;
 mod sweep;
 mod timers;
+mod word_times;
 
 use std::time::Duration;
 

@@ -200,7 +200,7 @@ fn tool_retry_changes_its_worker_but_not_its_version() {
 fn prompts_are_synthesized_again_once_their_worker_has_left() {
     let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
     let texts = kiln_agent::Prompts::with_greeting("Hello.");
-    let mut agents = crate::agents::Agents::new(Default::default(), &texts);
+    let mut agents = crate::agents::Agents::new(Default::default(), Default::default(), &texts);
     let mut prompts = kiln_call::Prompts::default();
     // The samples of a worker's audio are its number.
     let mut find_greeting_worker = |fixture: &mut Fixture| {
@@ -234,4 +234,60 @@ fn prompts_are_synthesized_again_once_their_worker_has_left() {
     fixture.connect_worker(1);
     fixture.disconnect_worker(0);
     assert_eq!(find_greeting_worker(&mut fixture), 1);
+}
+
+#[test]
+fn speech_requests_go_to_the_pool_and_voice_of_their_language() {
+    let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+    let connection = ConnectionId::new(1, 0);
+    (fixture.scheduler).handle_accepted(connection, "spanish".into(), true);
+    let message = FromWorker {
+        load: Some(fixture.build_load()),
+        pool: Some("spanish".into()),
+        ..Default::default()
+    };
+    (fixture.scheduler)
+        .handle_message(connection, message.encode_to_vec().into(), fixture.now)
+        .unwrap();
+    let mut texts = kiln_agent::Prompts::with_greeting("Hello.");
+    texts.translations.push(kiln_agent::Prompts {
+        language: "es".into(),
+        ..kiln_agent::Prompts::with_greeting("Hola.")
+    });
+    let spanish_voice = crate::Voice {
+        tts_pool: Some("spanish".into()),
+        name: Some("lucia".into()),
+        language: Some("es-MX".into()),
+        ..Default::default()
+    };
+    let voices = crate::AgentVoices {
+        languages: [("es".into(), spanish_voice)].into(),
+        ..Default::default()
+    };
+    let voices = [(kiln_protocol::DEFAULT_AGENT.into(), voices)].into();
+    let mut agents = crate::agents::Agents::new(Default::default(), voices, &texts);
+    agents.advance_synthesis(&mut fixture.scheduler, fixture.now);
+    fixture.advance_time(10);
+    let find_prompt = |text: &str| {
+        let received = (fixture.requests.iter()).find(
+            |received| matches!(&received.request.kind, Some(request::Kind::Tts(tts)) if tts.text == text),
+        );
+        (
+            received.unwrap().worker,
+            received.unwrap().request.speech.clone(),
+        )
+    };
+    assert_eq!(find_prompt("Hello."), (0, None));
+    let (worker, options) = find_prompt("Hola.");
+    let spanish = options.as_ref().unwrap();
+    assert_eq!(
+        (worker, spanish.voice(), spanish.language()),
+        (1, "lucia", "es-MX")
+    );
+    let request = Request {
+        kind: Some(request::Kind::Tts(Default::default())),
+        ..Default::default()
+    };
+    let request = agents.address_request(Default::default(), 0, Some("es".into()), request);
+    assert_eq!(request.speech, options);
 }

@@ -1,0 +1,66 @@
+//! Consent when `tts` gives late word times or none.
+
+use kiln_protocol::dialogue::ActionStatus::Succeeded;
+use kiln_protocol::frame::CallerFrame;
+
+use super::*;
+use crate::word_times::{WordTimes, open_session, remove_prompt_times};
+
+/// Asks for the payout with late times, with none, and with none and clauses that end with their sentences.
+fn start_requests(transcript: &str) -> [Session; 3] {
+    let mut sessions = [WordTimes::Late, WordTimes::Absent, WordTimes::Absent].map(open_session);
+    remove_prompt_times(&mut sessions[2]);
+    for session in &mut sessions {
+        session.host.stages.set_agent(PayoutAgent);
+        session.listen_to_reply();
+        session.say_sentence(transcript);
+    }
+    sessions
+}
+
+#[test]
+fn prompt_answer_to_the_question_approves() {
+    let [late, _, split] = start_requests("payout");
+    for mut session in [late, split] {
+        session.wait_for_words("Do you approve?");
+        session.send_silence(100);
+        session.say_sentence("yes");
+        assert_eq!(session.settle_call(), [Succeeded]);
+    }
+}
+
+#[test]
+fn answer_before_the_end_of_the_terms_never_approves() {
+    for word in ["Our", "offer", "2400", "pounds."] {
+        for mut session in start_requests("payout") {
+            session.wait_for_words(word);
+            session.say_sentence("yes");
+            assert!(!session.settle_call().contains(&Succeeded), "{word}");
+        }
+    }
+}
+
+#[test]
+fn playout_loss_in_the_terms_voids_the_answer_wherever_their_clause_starts() {
+    for word in ["Our", "offer", "2400"] {
+        for mut session in start_requests("old claim") {
+            session.wait_for_words(word);
+            session.send_frame(ScriptFrame::Silence, CallerFrame::PLAYOUT_LOSS, 0);
+            session.wait_until(|session| {
+                (session.iter_records()).any(|kind| matches!(kind, Kind::ConsentPlayed(_)))
+            });
+            let mut terms_starts = session.iter_records().filter_map(|kind| match kind {
+                Kind::ConsentPlayed(played) => played.terms_start_frame,
+                _ => None,
+            });
+            let mut losses = session.iter_records().filter_map(|kind| match kind {
+                Kind::AudioMissing(missing) => Some(missing.end_frame),
+                _ => None,
+            });
+            assert!(
+                terms_starts.next() <= Some(losses.next().unwrap()),
+                "{word}"
+            );
+        }
+    }
+}
