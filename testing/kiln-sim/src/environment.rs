@@ -12,6 +12,7 @@ use kiln_protocol::{Timestamp, ZONE_COUNT};
 use kiln_store::{DiskSnapshot, MemoryDisk};
 use rand::{Rng, SeedableRng};
 
+use crate::benchmark::build_benchmark_disks;
 use crate::carrier::network::CarrierNetwork;
 use crate::fault::ActiveFaults;
 use crate::log_pool::PoolState;
@@ -97,7 +98,9 @@ impl<'a> Environment<'a> {
             true_time: Timestamp::ZERO,
             rng: SimulationRng::seed_from_u64(scenario.seed),
             faults: ActiveFaults::default(),
-            disks: BTreeMap::new(),
+            disks: (scenario.benchmark.iter())
+                .flat_map(|_| build_benchmark_disks())
+                .collect(),
             pool: PoolState::default(),
             archive: Archive::in_memory(),
             ledger: Vec::new(),
@@ -155,7 +158,13 @@ impl<'a> Environment<'a> {
 
     /// Whether `node` has nothing to run.
     pub(crate) fn is_unassigned(&self, node: NodeKind) -> bool {
-        matches!(node, NodeKind::PoolReplica(..)) && self.find_disk_key(node).is_none()
+        match (node, &self.scenario.benchmark) {
+            (NodeKind::PoolReplica(..), _) => self.find_disk_key(node).is_none(),
+            (NodeKind::Worker(stage, index), Some(benchmark)) => {
+                index >= benchmark.worker_counts[stage as usize]
+            }
+            _ => false,
+        }
     }
 
     pub(crate) fn draw_delay(&mut self, range_us: Range<u64>) -> Duration {

@@ -5,6 +5,7 @@
 //! place the calls and the history checker judges them. A [`Scenario`] determines everything, so
 //! a seed replays exactly. `docs/simulation.md` describes the faults and the checks.
 
+mod benchmark;
 mod carrier;
 mod clock;
 mod environment;
@@ -25,6 +26,7 @@ use std::num::NonZeroUsize;
 use std::sync::{Mutex, mpsc};
 use std::thread;
 
+pub use benchmark::Benchmark;
 pub use fault::{Action, Fault, Target, Trigger};
 pub use log_pool::{HostPlan, LogPool};
 pub use outcome::{Coverage, Failure, Outcome, TraceEntry, TraceEvent};

@@ -11,7 +11,7 @@ use slab::Slab;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::environment::{Environment, Event};
-use crate::{Action, NodeKind};
+use crate::{Action, NodeKind, Scenario};
 
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// A sender closes a connection whose data is undelivered for this long.
@@ -69,12 +69,10 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(scenario: &Scenario) -> Self {
         Self {
             endpoints: Vec::new(),
-            hosts: NodeKind::list_with_pool(crate::log_pool::POOL_HOST_COUNT)
-                .map(|_| Host::default())
-                .collect(),
+            hosts: scenario.list_nodes().map(|_| Host::default()).collect(),
         }
     }
 

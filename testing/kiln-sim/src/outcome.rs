@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use kiln_bench::metrics::Metrics;
 use kiln_bench::timeline::CallEvent;
 use kiln_claims::api::LedgerEntry;
 use kiln_protocol::CallId;
@@ -28,6 +29,10 @@ pub struct Outcome {
     pub trace: Vec<TraceEntry>,
     /// The packets around the first violation, in the time of its call.
     pub packet_trace: String,
+    /// What the callers measured.
+    pub metrics: Metrics,
+    /// In a benchmark, what the nodes counted between the end of the warm-up and that of the workload.
+    pub measured_counts: Coverage,
     /// The records of each archived call.
     pub records: BTreeMap<CallId, Vec<Record>>,
 }
@@ -42,6 +47,8 @@ impl Outcome {
             digest: 0,
             trace: Vec::new(),
             packet_trace: String::new(),
+            metrics: Metrics::default(),
+            measured_counts: Coverage::default(),
             records: BTreeMap::new(),
         }
     }

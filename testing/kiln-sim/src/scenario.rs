@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::environment::SimulationRng;
 use crate::fault_schedule::{add_gateway_faults, draw_faults};
-use crate::{Fault, LogPool, NodeKind};
+use crate::{Benchmark, Fault, LogPool, NodeKind};
 
 /// Callers continue for this long after the last fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(25);
@@ -86,6 +86,8 @@ pub struct Scenario {
     pub replica_settings: ReplicaSettings,
     /// Log hosts that join and leave. A fault of a zone's declared replica also hits those of the zone.
     pub log_pool: Option<LogPool>,
+    /// Replaces the default cluster. It excludes `log_pool`.
+    pub benchmark: Option<Benchmark>,
 }
 
 impl Scenario {
@@ -125,6 +127,7 @@ impl Scenario {
             profile: Arc::new(profile),
             replica_settings: ReplicaSettings::default(),
             log_pool: None,
+            benchmark: None,
         }
     }
 
@@ -200,6 +203,11 @@ impl Scenario {
             self.log_pool
                 .as_ref()
                 .map_or(0, |pool| pool.hosts.len() as u32),
+        )
+        .chain(
+            (self.benchmark.as_ref().map(Benchmark::list_further_workers))
+                .into_iter()
+                .flatten(),
         )
     }
 

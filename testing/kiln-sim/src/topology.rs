@@ -8,6 +8,9 @@ use kiln_protocol::node::{Member, Role, Stage};
 
 use crate::log_pool::list_host_nodes;
 
+/// The length of [`NodeKind::list_all`].
+const FIXED_NODE_COUNT: usize = 2 + (3 + Stage::ALL.len()) * ZONE_COUNT as usize;
+
 /// Identifies a simulated process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeKind {
@@ -21,7 +24,7 @@ pub enum NodeKind {
     Controller(u32),
     /// The replica in a zone of the log group that the cluster file declares.
     Log(u32),
-    /// The worker of a stage in a zone.
+    /// A worker of a stage, by its index. The zones take turns, and only a benchmark has over one in each.
     Worker(Stage, u32),
     /// The supervisor of a pool's log host.
     LogHost(u32),
@@ -56,11 +59,13 @@ impl NodeKind {
             Self::Gateway(index) => return 2 + index as usize,
             Self::LogHost(host) => return Self::PoolReplica(host, MAX_REPLICAS_PER_HOST).index(),
             Self::PoolReplica(host, index) => {
-                let first_index =
-                    Self::Worker(Stage::ALL[Stage::ALL.len() - 1], ZONE_COUNT).index();
-                return first_index
+                return FIXED_NODE_COUNT
                     + host as usize * usize::from(MAX_REPLICAS_PER_HOST + 1)
                     + usize::from(index);
+            }
+            Self::Worker(stage, index @ ZONE_COUNT..) => {
+                let row = (index - ZONE_COUNT) as usize;
+                return FIXED_NODE_COUNT + row * Stage::ALL.len() + stage as usize;
             }
             Self::Controller(zone) => (0, zone),
             Self::Log(zone) => (1, zone),
@@ -79,10 +84,8 @@ impl NodeKind {
         match self {
             Self::Client | Self::Claims => None,
             Self::LogHost(host) | Self::PoolReplica(host, _) => Some(host % ZONE_COUNT),
-            Self::Gateway(zone)
-            | Self::Controller(zone)
-            | Self::Log(zone)
-            | Self::Worker(_, zone) => Some(zone),
+            Self::Gateway(zone) | Self::Controller(zone) | Self::Log(zone) => Some(zone),
+            Self::Worker(_, index) => Some(index % ZONE_COUNT),
         }
     }
 
@@ -115,7 +118,7 @@ impl fmt::Display for NodeKind {
             Self::Log(zone) => write!(formatter, "log-{zone}"),
             Self::LogHost(host) => write!(formatter, "host-{host}"),
             Self::PoolReplica(host, index) => write!(formatter, "log-{host}.{index}"),
-            Self::Worker(stage, zone) => write!(formatter, "{}-{zone}", stage.name()),
+            Self::Worker(stage, index) => write!(formatter, "{}-{index}", stage.name()),
         }
     }
 }

@@ -49,7 +49,7 @@ impl<'a> World<'a> {
             let clock = Clock::new(
                 &mut environment.rng,
                 scenario.clock_spread,
-                kind.has_skewed_clock(),
+                kind.has_skewed_clock() && scenario.benchmark.is_none(),
             );
             Node {
                 process: None,
@@ -63,7 +63,7 @@ impl<'a> World<'a> {
         let nodes = scenario.list_nodes().map(create_node).collect();
         Self {
             environment,
-            network: Network::new(),
+            network: Network::new(scenario),
             nodes,
             log_invariant: LogInvariant::default(),
         }
@@ -71,6 +71,9 @@ impl<'a> World<'a> {
 
     pub(crate) fn run_to_end(mut self) -> Outcome {
         let fault_end = Timestamp::ZERO + self.environment.scenario.fault_period;
+        if self.environment.scenario.benchmark.is_some() {
+            self.measure_after_warm_up();
+        }
         self.run_until(fault_end);
         while let Some(pending_work) = self.describe_pending_work() {
             if self.environment.true_time > fault_end + SETTLE_TIMEOUT {
@@ -87,7 +90,7 @@ impl<'a> World<'a> {
         check_history(self.environment, &self.log_invariant)
     }
 
-    fn run_until(&mut self, deadline: Timestamp) {
+    pub(crate) fn run_until(&mut self, deadline: Timestamp) {
         while self.environment.true_time <= deadline {
             match self
                 .environment
@@ -188,8 +191,10 @@ impl<'a> World<'a> {
         let deadline = process
             .run_iteration(&mut context)
             .map(|deadline| node.clock.convert_to_true(deadline));
-        self.log_invariant
-            .check_step(kind, &self.nodes, &mut self.environment);
+        if self.environment.scenario.benchmark.is_none() {
+            self.log_invariant
+                .check_step(kind, &self.nodes, &mut self.environment);
+        }
         if deadline.is_none() {
             self.stop_process(kind);
         }

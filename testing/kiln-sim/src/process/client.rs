@@ -52,6 +52,10 @@ impl ClientProcess {
             let start = fault.delay.saturating_sub(CALLER_START_TIME);
             schedule.add_shortage(start..start + fault.duration);
         }
+        for fault in (scenario.faults.iter()).filter(|_| scenario.benchmark.is_some()) {
+            let start = fault.delay.saturating_sub(CALLER_START_TIME);
+            schedule.add_fault(start..start + fault.duration);
+        }
         let generator = Generator::new(&GeneratorSettings {
             workload: scenario.workload.clone(),
             schedule,
@@ -97,6 +101,9 @@ impl Process for ClientProcess {
         while let Some(output) = self.generator.poll_output() {
             if let GeneratorOutput::Finished(call) = output {
                 context.environment.finished_calls.push(*call);
+                if self.generator.is_finished() {
+                    context.environment.outcome.metrics = self.generator.get_metrics().clone();
+                }
             }
         }
         if has_carrier {

@@ -21,6 +21,9 @@ impl ControllerProcess {
         // Simulated calls are short, so that at the default ratio few takeovers would read a snapshot.
         let mut settings = Settings::default();
         settings.process.snapshot_size_ratio = 0.5;
+        if let Some(benchmark) = &context.environment.scenario.benchmark {
+            settings.clone_from(&benchmark.settings);
+        }
         let controller = Controller::new(
             settings,
             &context.node.build_member(),

@@ -108,7 +108,13 @@ impl<M: Model> Process for WorkerProcess<M> {
     }
 
     fn report_coverage(&self, _now: Timestamp, coverage: &mut Coverage) {
-        coverage.add_count("worker.aborts", self.worker.report_load().total_aborts);
+        let load = self.worker.report_load();
+        coverage.add_count("worker.aborts", load.total_aborts);
+        let stage = load.stage().name();
+        coverage.add_count(
+            format_args!("worker.busy_ms.{stage}"),
+            load.total_busy_us / 1000,
+        );
     }
 }
 
