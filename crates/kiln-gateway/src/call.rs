@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 
 use self::apology::Apology;
 use self::local::PromptPlayout;
-use self::source::{Ending, IDLE_TIMEOUT, Role};
+use self::source::{Ending, Role};
 use crate::leg::{CallSource, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
@@ -455,6 +455,7 @@ impl Call {
         let is_backlog = received_at - context.previous_poll_at > MAX_SIGNALLING_LAG
             && matches!(self.media, Media::Rtp(..))
             && !self.is_redundant();
+        let drain_timeout = self.get_drain_timeout();
         for mut frame in self.timeline.drain_frames() {
             if frame.is_speech || frame.keypad != 0 {
                 self.caller_silence = Duration::ZERO;
@@ -468,7 +469,7 @@ impl Call {
                 == 0
             {
                 if let Some((Ending::Retired, due_at)) = &mut self.ending {
-                    *due_at = now + IDLE_TIMEOUT;
+                    *due_at = now + drain_timeout;
                 }
                 if let Some(count) = &mut self.handover_frame_count {
                     *count = count.saturating_sub(1);

@@ -71,9 +71,34 @@ pub struct Violation {
     /// The frames of both directions around the violation, one event on each line.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub packet_trace: String,
-    /// The host whose packet counters can show that these frames never reached it.
+    /// Present if packet counters can show that these frames never reached the gateway.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unreceived_at: Option<IpAddr>,
+    pub unreceived_at: Option<LossSite>,
+}
+
+/// Where the network may have lost frames that the log lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossSite {
+    /// The gateway's host.
+    pub host: IpAddr,
+    /// See [`UnreceivedFrames::at_leg_ends`].
+    pub is_at_leg_end: bool,
+}
+
+/// The `frames_lost` that may never have reached one host.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct UnreceivedFrames {
+    /// The sequence numbers of later packets showed the gateway that these were missing.
+    pub within_legs: u64,
+    /// These precede a leg's first packet or follow its last, so the gateway may not have been listening.
+    pub at_leg_ends: u64,
+}
+
+impl std::ops::AddAssign for UnreceivedFrames {
+    fn add_assign(&mut self, other: Self) {
+        self.within_legs += other.within_legs;
+        self.at_leg_ends += other.at_leg_ends;
+    }
 }
 
 impl fmt::Display for Violation {
@@ -127,7 +152,7 @@ impl Violations {
         count: u64,
         call: impl fmt::Display,
         explanation: String,
-        unreceived_at: Option<IpAddr>,
+        unreceived_at: Option<LossSite>,
     ) -> bool {
         *self.counts.entry(key).or_default() += count;
         self.add_example(Violation {
@@ -141,7 +166,12 @@ impl Violations {
 
     /// Examples that packet counters may yet excuse have their own limit, so they displace no others.
     fn add_example(&mut self, violation: Violation) -> bool {
-        let get_kind = |example: &Violation| (example.key, example.unreceived_at.is_some());
+        let get_kind = |example: &Violation| {
+            (
+                example.key,
+                example.unreceived_at.map(|site| site.is_at_leg_end),
+            )
+        };
         let examples =
             (self.examples.iter()).filter(|other| get_kind(other) == get_kind(&violation));
         let has_room = examples.count() < MAX_EXAMPLES_PER_KEY;
@@ -317,7 +347,7 @@ pub struct Findings {
     pub timings: Timings,
     /// By gateway host, the `frames_lost` that the gateway blamed on the network, or could not detect.
     /// They remain violations unless packet counters confirm that they never arrived.
-    pub unreceived_frames: BTreeMap<IpAddr, u64>,
+    pub unreceived_frames: BTreeMap<IpAddr, UnreceivedFrames>,
     /// Calls whose log was checked although it lacked the end of the call.
     pub(crate) unsettled_call_count: u64,
     /// Calls whose log could not be read. Their ledger entries are not compared with it.

@@ -22,8 +22,8 @@ pub use anonymous::AnonymousRequests;
 pub use cluster::{CheckProgress, ClusterChecker, ScanSettings};
 pub use faults::{FaultHistory, GatewayFaultKind};
 pub use findings::{
-    CheckedCounts, Exemption, ExemptionCounts, Findings, MoveCounts, PayoutCounts, Report, Timings,
-    TurnPhases, Violation, ViolationKey, Violations,
+    CheckedCounts, Exemption, ExemptionCounts, Findings, LossSite, MoveCounts, PayoutCounts,
+    Report, Timings, TurnPhases, UnreceivedFrames, Violation, ViolationKey, Violations,
 };
 pub use logged::{LoggedCall, LoggedFrames};
 pub use observation::{

@@ -34,6 +34,10 @@ pub struct LoggedFrames {
     loss_indexes: Vec<u32>,
     /// Those whose loss the gateway itself may have caused.
     client_loss_indexes: Vec<u32>,
+    /// Those that reveal a loss in the suppressed frames before them.
+    revealing_indexes: Vec<u32>,
+    /// The suppressed frames that neither confirm a silence nor show a loss. A run can span parts of the log.
+    unconfirmed_runs: Vec<Range<u32>>,
 }
 
 /// The fields of one frame, to which the [`FrameOffsets`] of it and the following frames refer.
@@ -96,7 +100,6 @@ impl LoggedFrames {
     pub fn append_frames(&mut self, frames: &[CallerFrame]) {
         self.digests.reserve(frames.len());
         self.offsets.reserve(frames.len());
-        let mut unconfirmed_count = 0;
         for frame in frames {
             let sample = FrameSample {
                 index: self.len(),
@@ -113,15 +116,14 @@ impl LoggedFrames {
             }
             self.offsets.push(offsets.unwrap_or_default());
             if frame.has_flag(CallerFrame::REVEALS_LOSS) {
-                (self.loss_indexes).extend(sample.index - unconfirmed_count..sample.index);
+                self.revealing_indexes.push(sample.index);
             }
             let is_resolved = frame.has_flag(
                 CallerFrame::LOST | CallerFrame::REVEALS_LOSS | CallerFrame::CONFIRMS_SILENCE,
             );
-            unconfirmed_count = match frame.has_flag(CallerFrame::SUPPRESSED) && !is_resolved {
-                true => unconfirmed_count + 1,
-                false => 0,
-            };
+            if frame.has_flag(CallerFrame::SUPPRESSED) && !is_resolved {
+                self.add_unconfirmed_run(sample.index..sample.index + 1);
+            }
             if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS) {
                 self.loss_indexes.push(sample.index);
                 if frame.has_flag(CallerFrame::CLIENT_LOSS) {
@@ -129,6 +131,13 @@ impl LoggedFrames {
                 }
             }
             self.digests.push(compute_frame_digest(frame));
+        }
+    }
+
+    fn add_unconfirmed_run(&mut self, indexes: Range<u32>) {
+        match self.unconfirmed_runs.last_mut() {
+            Some(run) if run.end == indexes.start => run.end = indexes.end,
+            _ => self.unconfirmed_runs.push(indexes),
         }
     }
 
@@ -152,9 +161,17 @@ impl LoggedFrames {
         for (indexes, other_indexes) in [
             (&mut self.loss_indexes, &other.loss_indexes),
             (&mut self.client_loss_indexes, &other.client_loss_indexes),
+            (&mut self.revealing_indexes, &other.revealing_indexes),
         ] {
             let appended = other_indexes.iter().filter(|index| range.contains(index));
             indexes.extend(appended.map(|index| first_index + index - range.start));
+        }
+        for run in (other.unconfirmed_runs.iter())
+            .filter(|run| run.start < range.end && range.start < run.end)
+        {
+            let [start, end] = [run.start.max(range.start), run.end.min(range.end)]
+                .map(|index| first_index + index - range.start);
+            self.add_unconfirmed_run(start..end);
         }
         let range = range.start as usize..range.end as usize;
         self.digests.extend(&other.digests[range.clone()]);
@@ -176,10 +193,16 @@ impl LoggedFrames {
         }
     }
 
+    /// Iterates over the frames that are flagged as lost, or whose loss a later frame reveals.
+    fn iter_loss_indexes(&self) -> impl Iterator<Item = u32> {
+        let revealed_runs = (self.unconfirmed_runs.iter())
+            .filter(|run| self.revealing_indexes.binary_search(&run.end).is_ok());
+        (self.loss_indexes.iter().copied()).chain(revealed_runs.cloned().flatten())
+    }
+
     pub(crate) fn has_loss(&self, indexes: &Range<u32>) -> bool {
-        self.loss_indexes
-            .iter()
-            .any(|index| indexes.contains(index))
+        self.iter_loss_indexes()
+            .any(|index| indexes.contains(&index))
     }
 
     pub(crate) fn has_client_loss(&self, indexes: &Range<u32>) -> bool {
@@ -188,10 +211,7 @@ impl LoggedFrames {
 
     /// Returns whether `frame_count` of `indexes` are flagged as lost, or the last reveals a loss.
     pub(crate) fn flags_as_lost(&self, indexes: &Range<u32>, frame_count: usize) -> bool {
-        let flagged = self
-            .loss_indexes
-            .iter()
-            .filter(|index| indexes.contains(index));
+        let flagged = (self.iter_loss_indexes()).filter(|index| indexes.contains(index));
         flagged.count() >= frame_count || self.loss_indexes.contains(&(indexes.end - 1))
     }
 
@@ -221,21 +241,44 @@ pub(crate) fn compute_frame_digest(frame: &CallerFrame) -> u32 {
 mod tests {
     use super::*;
 
+    fn build_frame(sequence: u32, flags: u8) -> CallerFrame {
+        CallerFrame {
+            sequence,
+            leg: 0,
+            flags,
+            keypad: 0,
+            client_clock_us: u64::from(sequence) * 21_000,
+            played_epoch: Default::default(),
+            played_frame_count: 0,
+            audio: [sequence as u8; 160],
+        }
+    }
+
+    #[test]
+    fn revealed_loss_does_not_depend_on_where_a_part_ends() {
+        let revealing_flags = CallerFrame::LOST | CallerFrame::REVEALS_LOSS;
+        for (last_flags, expected) in [(revealing_flags, true), (CallerFrame::LOST, false)] {
+            let frames = Vec::from_iter((0..12).map(|sequence| match sequence {
+                1..10 => build_frame(sequence, CallerFrame::SUPPRESSED),
+                10 => build_frame(sequence, last_flags),
+                _ => build_frame(sequence, 0),
+            }));
+            for split_index in 1..frames.len() {
+                let [mut joined, mut part] = [(); 2].map(|()| LoggedFrames::default());
+                joined.append_frames(&frames[..split_index]);
+                part.append_frames(&frames[split_index..]);
+                joined.append_range(&part, 0..part.len());
+                assert_eq!(joined.flags_as_lost(&(1..12), 10), expected);
+            }
+        }
+    }
+
     #[test]
     fn overlapping_parts_join_into_consecutive_frames() {
         let digest_range = |sequences: Range<u32>| {
             let mut frames = LoggedFrames::default();
             for sequence in sequences {
-                frames.append_frames(&[CallerFrame {
-                    sequence,
-                    leg: 0,
-                    flags: 0,
-                    keypad: 0,
-                    client_clock_us: u64::from(sequence) * 21_000,
-                    played_epoch: Default::default(),
-                    played_frame_count: 0,
-                    audio: [sequence as u8; 160],
-                }]);
+                frames.append_frames(&[build_frame(sequence, 0)]);
             }
             frames
         };

@@ -72,6 +72,8 @@ pub enum Action {
     PartitionInbound,
     /// Drops the RTP between a gateway and a SIP carrier, and the carrier's new calls to it.
     PartitionCarrier,
+    /// Holds the audio that the carrier sends to a gateway, and delivers it in a burst every 2 s.
+    StallCarrier,
     /// Blocks all traffic between the targets and the claims system.
     PartitionClaims,
     /// Delays each message that the targets send by 250 ms.

@@ -63,8 +63,11 @@ pub(crate) fn check_history(environment: Environment, log_invariant: &LogInvaria
             }));
     }
     outcome.trace.sort_by_key(|entry| entry.time);
-    for count in findings.unreceived_frames.values() {
-        (outcome.coverage).add_count("excused.FramesLostInNetwork", *count);
+    for frames in findings.unreceived_frames.values() {
+        (outcome.coverage).add_count(
+            "excused.FramesLostInNetwork",
+            frames.within_legs + frames.at_leg_ends,
+        );
     }
     let mut report = findings.check_ledger(&ledger);
     (report.violations.examples).retain(|example| example.unreceived_at.is_none());

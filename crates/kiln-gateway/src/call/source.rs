@@ -11,8 +11,11 @@ use super::{Call, Context, Phase};
 use crate::leg::{CallSource, LegEvent, LegOutcome, Ownership};
 use crate::media::Media;
 
-/// After the carrier has moved, its last audio has arrived once none does for this long.
-pub(super) const IDLE_TIMEOUT: Duration = Duration::from_millis(150);
+/// The wait before a source ends, in which a gateway that was paused reads its sockets.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(150);
+/// After the carrier has moved, its last RTP packet has arrived once none does for this long. A call
+/// often leaves a gateway because of a stalled network path, which can hold packets for seconds.
+const RTP_DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 /// With the controller's own 2 s, this covers a re-INVITE's fourth transmission.
 const SLOW_MOVE_ALLOWANCE: Duration = Duration::from_secs(2);
 /// A new owner feeds the log by the time that it has received this many frames (2 s).
@@ -46,7 +49,7 @@ impl Role {
     }
 }
 
-/// Why a source is about to end. The wait also lets a gateway that was paused read its sockets.
+/// Why a source is about to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Ending {
     /// The carrier has moved to another source. Any audio restarts the wait.
@@ -111,8 +114,17 @@ impl Call {
     pub fn release_copy(&mut self, now: Timestamp) {
         self.redirect_stream(now);
         self.end_leg(LegOutcome::Completed);
-        self.ending
-            .get_or_insert((Ending::Retired, now + IDLE_TIMEOUT));
+        let due_at = now + self.get_drain_timeout();
+        self.ending.get_or_insert((Ending::Retired, due_at));
+    }
+
+    /// Returns how long a source that the carrier has left waits for further audio. A stream's closing
+    /// handshake delivers its last audio, but nothing marks the last RTP packet.
+    pub(super) fn get_drain_timeout(&self) -> Duration {
+        match self.media {
+            Media::Rtp(..) if self.sent_frame_count > 0 => RTP_DRAIN_TIMEOUT,
+            _ => IDLE_TIMEOUT,
+        }
     }
 
     /// Ends the media path. The source ends once its frames are logged.
@@ -161,7 +173,13 @@ impl Call {
             Some(_) => Some(Ending::LineClosed(state.close_reason())),
             None => (state.role() == SourceRole::Retired).then_some(Ending::Retired),
         };
-        self.ending = ending.map(|ending| (ending, now + IDLE_TIMEOUT));
+        let due_at = match (self.ending, ending) {
+            // The end of the call does not shorten the wait for the audio from before the move.
+            (Some((Ending::Retired, due_at)), Some(_)) => due_at.max(now + IDLE_TIMEOUT),
+            _ if state.role() == SourceRole::Retired => now + self.get_drain_timeout(),
+            _ => now + IDLE_TIMEOUT,
+        };
+        self.ending = ending.map(|ending| (ending, due_at));
     }
 
     pub(super) fn complete_ending(

@@ -640,7 +640,9 @@ impl Depacketizer {
             };
             timeline.resolve_silence(true);
             self.push_loss(now, sample_count, timeline);
-            if is_unexplained_jump {
+            // A jump that the lost packets account for is no sign of suppressed silence.
+            let lost_sample_count = lost_count as usize * packet.payload().len();
+            if is_unexplained_jump && advance as usize > lost_sample_count {
                 (self.quiet_sample_count, self.is_source_continuous) = (0, false);
             }
         } else {

@@ -49,7 +49,7 @@ pub struct Measurements {
     /// The RTP and RTCP packets sent, by the gateway's host.
     pub(crate) sent_packets: BTreeMap<IpAddr, u64>,
     /// See [`Findings::unreceived_frames`].
-    pub(crate) unreceived_frames: BTreeMap<IpAddr, u64>,
+    pub(crate) unreceived_frames: BTreeMap<IpAddr, kiln_check::UnreceivedFrames>,
     /// By the index of a workload's fault, the hosts that must apply it.
     pub(crate) host_faults: BTreeMap<usize, BTreeSet<String>>,
     /// The machine of a local cluster.
@@ -245,6 +245,7 @@ impl Totals {
         for violation in &violations.examples {
             if let Ok(call_id) = violation.call.parse() {
                 let name = match violation.unreceived_at {
+                    Some(site) if site.is_at_leg_end => "unreceived_leg_end".to_owned(),
                     Some(_) => "unreceived_frames".to_owned(),
                     None => violation.key.to_string(),
                 };

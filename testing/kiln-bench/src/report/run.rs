@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use anyhow::{Result, ensure};
-use kiln_check::{AnonymousRequests, Violation, ViolationKey, Violations};
+use kiln_check::{AnonymousRequests, LossSite, Violation, ViolationKey, Violations};
 
 use super::measurements::{Measurements, Totals, UsageSample};
 use crate::host::HostMeasurements;
@@ -88,7 +88,20 @@ impl RunTotals {
     fn add_shard(&mut self, part: &Measurements, shards: &[Measurements], is_excluded: bool) {
         let mut totals = part.totals.clone();
         let lost_count: u64 = (part.unreceived_frames.iter())
-            .filter_map(|(host, count)| self.is_reconciled(*host, shards).then_some(count))
+            .flat_map(|(&host, frames)| {
+                [(false, frames.within_legs), (true, frames.at_leg_ends)].map(
+                    |(is_at_leg_end, count)| {
+                        (
+                            LossSite {
+                                host,
+                                is_at_leg_end,
+                            },
+                            count,
+                        )
+                    },
+                )
+            })
+            .filter_map(|(site, count)| self.is_reconciled(site, shards).then_some(count))
             .sum();
         if lost_count > 0 {
             *totals
@@ -112,19 +125,22 @@ impl RunTotals {
         }
         let is_counted = |example: &&Violation| {
             (totals.violations.get(&example.key.to_string())).is_some_and(|count| *count > 0)
-                && (example.unreceived_at).is_none_or(|host| !self.is_reconciled(host, shards))
+                && (example.unreceived_at).is_none_or(|site| !self.is_reconciled(site, shards))
         };
         let examples = Vec::from_iter(part.violation_examples.iter().filter(is_counted).cloned());
         self.violation_examples.extend(examples);
         self.totals.merge(&totals);
     }
 
-    /// Returns whether the network lost the unreceived frames of `host`. A gateway's word is not enough:
+    /// Returns whether the network lost the unreceived frames of `site`. A gateway's word is not enough:
     /// its machine must have received fewer packets than were sent, by at least all that it blames on the network.
-    fn is_reconciled(&self, host: IpAddr, shards: &[Measurements]) -> bool {
-        let counts = (shards.iter()).filter_map(|part| part.unreceived_frames.get(&host));
+    /// Losses that sequence numbers show are reconciled first, and those at a leg's end with the remainder.
+    fn is_reconciled(&self, site: LossSite, shards: &[Measurements]) -> bool {
+        let counts = (shards.iter())
+            .filter_map(|part| part.unreceived_frames.get(&site.host))
+            .map(|frames| frames.within_legs + frames.at_leg_ends * u64::from(site.is_at_leg_end));
         let unreceived_count = counts.sum::<u64>() as i64;
-        (self.packet_deficits.get(&host)).is_some_and(|deficit| unreceived_count <= *deficit)
+        (self.packet_deficits.get(&site.host)).is_some_and(|deficit| unreceived_count <= *deficit)
     }
 
     /// Counts the faults that every host with a target has applied.

@@ -338,13 +338,23 @@ fn violation_counts_on_a_punctual_generator_and_a_wrong_payout_on_any() {
 #[test]
 fn lost_frames_are_the_networks_only_if_as_many_packets_never_reached_the_host() {
     let address = [192, 0, 2, 1].into();
-    // Each of two generators sent 500 packets, and lacks 3 frames that the gateway blames on the network and 1 other.
-    for (arrival_count, expected_count) in [(Some(994), 2), (Some(995), 8), (None, 8)] {
+    // Each of two generators sent 500 packets, and lacks 2 frames within a leg, 1 at its end and 1 that is no loss of the network.
+    for (arrival_count, expected_count) in [
+        (Some(994), 2),
+        (Some(995), 4),
+        (Some(996), 4),
+        (Some(997), 8),
+        (None, 8),
+    ] {
         let parts = [0, 1].map(|index| {
             let mut part = build_part(1, index, 500);
             part.totals.violations.insert("frames_lost".to_owned(), 4);
             part.sent_packets.insert(address, 500);
-            part.unreceived_frames.insert(address, 3);
+            let frames = kiln_check::UnreceivedFrames {
+                within_legs: 2,
+                at_leg_ends: 1,
+            };
+            part.unreceived_frames.insert(address, frames);
             part
         });
         let host = HostMeasurements {

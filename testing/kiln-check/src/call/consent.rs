@@ -18,7 +18,7 @@ const HOLD_FRAMES: u32 = 150;
 /// It also lasts 1 s from the end of the announcement, whose time is known to two frames.
 const FRAMES_AFTER_ANNOUNCEMENT: u32 = 48;
 
-/// A word is complete without this many frames (40 ms) at its end, if the network lost them.
+/// A number is complete without this many frames (40 ms) at its end, if the network lost them.
 const MAX_LOST_END_FRAMES: u32 = 2;
 /// The runs that an explanation lists.
 const OFFER_RUN_COUNT: usize = 12;
@@ -223,7 +223,10 @@ fn find_word_end(last: &HeardRun, next_run: Option<&HeardRun>) -> Option<Timesta
         return Some(last.last_arrival);
     }
     let next_run = next_run.filter(|run| run.follows_packet_loss)?;
-    (last.count_remaining_frames() <= MAX_LOST_END_FRAMES
+    // The end of a number can change the amount, and that of another word cannot.
+    let is_number =
+        (last.first.text.as_str()).contains(|character: char| character.is_ascii_digit());
+    ((!is_number || last.count_remaining_frames() <= MAX_LOST_END_FRAMES)
         && next_run.get_epoch() == last.get_epoch())
     .then_some(next_run.first_arrival)
 }

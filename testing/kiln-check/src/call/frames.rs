@@ -9,8 +9,8 @@ use kiln_protocol::record::{CloseReason, LegStarted};
 use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
-use crate::findings::Exemption;
 use crate::findings::ViolationKey::FramesLost;
+use crate::findings::{Exemption, LossSite};
 use crate::logged::compute_frame_digest;
 use crate::observation::{NO_AUDIO, Transport, compute_digest};
 
@@ -303,12 +303,14 @@ impl CallCheck<'_> {
             }
             // The holes come first, because a logged frame can have the same digest by chance.
             let sent = &self.observation.digests;
-            let Some((frame, positions)) = holes.iter().find_map(|(frames, positions)| {
-                Some((
-                    frames.clone().find(|frame| sent[*frame] == digest)?,
-                    positions,
-                ))
-            }) else {
+            let candidates = holes.iter().flat_map(|(frames, positions)| {
+                let frames = frames.clone().filter(|frame| sent[*frame] == digest);
+                frames.map(move |frame| (frame, positions))
+            });
+            // So can two missing frames, and then each needs a late frame of its own.
+            let Some((frame, positions)) = candidates
+                .min_by_key(|(frame, _)| log_indexes.late_frames.contains_key(&(*frame as u32)))
+            else {
                 if !sent.contains(&digest) {
                     let explanation = format!(
                         "a late frame at log index {position} has audio that the caller never sent"
@@ -420,7 +422,11 @@ impl CallCheck<'_> {
             _ => None,
         };
         if let Some(host) = unreceived_at {
-            *self.findings.unreceived_frames.entry(host).or_default() += count as u64;
+            let unreceived = self.findings.unreceived_frames.entry(host).or_default();
+            match gap_kind {
+                GapKind::LostInNetwork => unreceived.within_legs += count as u64,
+                _ => unreceived.at_leg_ends += count as u64,
+            }
         }
         let explanation = format!(
             "{count} frames delivered to the gateway are not in the log, starting with frame {first} of {} at {}; {}",
@@ -437,7 +443,10 @@ impl CallCheck<'_> {
             delivered_at,
             (FramesLost, count),
             explanation,
-            unreceived_at,
+            unreceived_at.map(|host| LossSite {
+                host,
+                is_at_leg_end: gap_kind != GapKind::LostInNetwork,
+            }),
         );
     }
 }

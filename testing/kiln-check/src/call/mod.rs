@@ -16,8 +16,6 @@ mod talk_over;
 mod transit;
 mod words;
 
-use std::net::IpAddr;
-
 use kiln_protocol::Timestamp;
 use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
@@ -110,7 +108,7 @@ impl<'a> CallCheck<'a> {
         time: Timestamp,
         (key, count): (ViolationKey, usize),
         explanation: String,
-        unreceived_at: Option<IpAddr>,
+        unreceived_at: Option<crate::LossSite>,
     ) {
         let violations = &mut self.findings.violations;
         let index = violations.examples.len();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_check::Exemption::{FramesHeldInTransit, FramesInLatePackets, SpeechHeldInTransit};
-use kiln_check::ViolationKey::{FramesLost, StaleAudio, TalkOvers, WordsLost};
+use kiln_check::ViolationKey::{ActionsUncommitted, FramesLost, StaleAudio, TalkOvers, WordsLost};
 use kiln_check::{PacketTransit, Transport, WordKind};
 use kiln_protocol::Epoch;
 use kiln_protocol::frame::CallerFrame;
@@ -27,6 +27,12 @@ fn hold_frames(history: &mut History, indexes: std::ops::Range<usize>, release_f
 fn cancel_offer(history: &mut History, frame: u32) {
     history.records[3].frame_count = frame;
     history.records[3].client_clock_us = history.get_client_clock(frame);
+}
+
+fn count_unreceived_frames(findings: &kiln_check::Findings) -> u64 {
+    (findings.unreceived_frames.values())
+        .map(|frames| frames.within_legs + frames.at_leg_ends)
+        .sum()
 }
 
 #[test]
@@ -236,10 +242,7 @@ fn missing_frame_awaits_reconciliation_only_if_flagged_as_the_networks_loss() {
         history.logged_frames[900].flags = flags;
         let (findings, _) = history.build_findings();
         assert_eq!(findings.violations.counts[&FramesLost], 1);
-        assert_eq!(
-            findings.unreceived_frames.values().sum::<u64>(),
-            expected_count
-        );
+        assert_eq!(count_unreceived_frames(&findings), expected_count);
     }
 }
 
@@ -263,7 +266,7 @@ fn unflagged_loss_awaits_reconciliation_only_at_the_start_or_end_of_a_call_on_a_
         }
         let (findings, _) = history.build_findings();
         assert_eq!(findings.violations.counts[&FramesLost], frames.len() as u64);
-        let unreceived_count: u64 = findings.unreceived_frames.values().sum();
+        let unreceived_count = count_unreceived_frames(&findings);
         assert_eq!(unreceived_count, expected_count, "{frames:?}");
     }
 }
@@ -276,7 +279,7 @@ fn known_network_losses_excuse_no_other_frame() {
         let audio = history.sent_frames[lost_frame].unwrap();
         history.faults.set_network_losses(&[audio]);
         let (findings, _) = history.build_findings();
-        let unreceived_count: u64 = findings.unreceived_frames.values().sum();
+        let unreceived_count = count_unreceived_frames(&findings);
         assert_eq!(unreceived_count, expected_count);
     }
 }
@@ -385,4 +388,21 @@ fn cancellation_on_a_leg_without_audio_is_not_timed_by_another_legs_clock() {
         history.records.last_mut().unwrap().client_clock_us -= 6_000_000;
         history.records.sort_by_key(|record| record.frame_count);
     });
+}
+
+#[test]
+fn network_may_lose_the_end_of_the_currency_but_not_that_of_the_amount() {
+    // "2400" ends at index 40, and "pounds" at 50.
+    for (lost_indexes, expected) in [
+        (46..50, None),
+        (44..50, Some(ActionsUncommitted)),
+        (38..40, None),
+        (37..40, Some(ActionsUncommitted)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = true;
+            history.packet_loss_index = Some(lost_indexes.start);
+            history.agent_frames.drain(lost_indexes.clone());
+        });
+    }
 }

@@ -28,6 +28,8 @@ const MAX_ATTEMPT_COUNT: u32 = 12;
 /// The time from the end of a stream to the webhook of its redirect.
 const REDIRECT_DELAY: Duration = Duration::from_millis(500);
 const COPY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// See [`Action::StallCarrier`].
+const STALL_PERIOD_US: u64 = 2_000_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -444,7 +446,13 @@ impl Transport for Carrier<'_, '_> {
                 true => media::build_media_message(frame_index - first_frame_index, audio),
                 false => media::build_rtp_packet(number as u32, frame_index, audio),
             };
-            let arrives_at = self.environment.true_time + LATENCY;
+            let mut arrives_at = self.environment.true_time + LATENCY;
+            if (self.environment.faults)
+                .has_fault(NodeKind::Gateway(leg.gateway), Action::StallCarrier)
+            {
+                let time_us = arrives_at.as_micros().next_multiple_of(STALL_PERIOD_US);
+                arrives_at = Timestamp::from_micros(time_us);
+            }
             (self.environment.carrier_network).send_audio(arrives_at, leg, bytes, audio);
         }
         receivers.iter().any(Option::is_some)

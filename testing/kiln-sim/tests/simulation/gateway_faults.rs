@@ -312,3 +312,14 @@ fn owner_is_not_replaced_while_the_carrier_applies_its_reinvite_late() {
         assert_eq!(change_counts.max(), Some(1), "seed {seed}");
     }
 }
+
+#[test]
+fn audio_that_the_network_holds_until_after_a_move_is_logged() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.faults = vec![
+        build_fault(Action::StallCarrier, &[0], 8, 12),
+        build_fault(Action::Drain, &[0], 9, 20),
+    ];
+    let outcome = run_without_failures(&scenario);
+    assert!(get_count(&outcome, "controller.late_frames") > 0);
+}
