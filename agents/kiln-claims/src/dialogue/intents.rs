@@ -102,10 +102,11 @@ impl Step<'_> {
         }
     }
 
-    /// Gives the advice unless the turn's words are known not to describe an injury. A request may have one unknown word.
+    /// Repeats the greeting's advice if the turn has an unknown word (a request may have one), unless it is only about property.
     fn add_safety_advice(&mut self, intents: &[Intent], utterance: &Utterance) {
         let has_request = (intents.iter()).any(|intent| !matches!(intent, Intent::Loss(_)));
         if utterance.count_unmatched_words(&[Rule::SafeWord]) > usize::from(has_request)
+            && (utterance.matches(Rule::Person) || !utterance.matches(Rule::LossSubject))
             && !intents.contains(&Intent::Emergency)
         {
             self.add_notice(Notice::Text(Text::SafetyAdvice));

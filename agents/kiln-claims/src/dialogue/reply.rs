@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_agent::{AnswerKind, Ending, HeardHistory, Reply};
+use kiln_agent::{AnswerKind, Ending, HeardHistory, Reply, Trigger};
 use kiln_protocol::{NO_OBJECTION, OBJECTION_LABEL};
 
 use super::numbers::CODE_DIGITS;
@@ -178,6 +178,16 @@ impl Step<'_> {
             _ => true,
         });
         sentences.extend(remark.map(|text| language.get_text(text).into()));
+        let has_failed_dictation = self.state.phase == Phase::PolicyNumber
+            && (self.state.counts.failure > 0 || self.state.partial_number.is_some());
+        if has_failed_dictation
+            && ending == Ending::Continue
+            && !is_paused
+            && remark != Some(Text::KeypadHint)
+            && self.input.trigger() != Trigger::Keypad
+        {
+            sentences.push(language.get_text(Text::KeypadHint).into());
+        }
         let (question, answer_kind) = match ending {
             Ending::Transfer => (language.get_text(Text::Transfer).into(), AnswerKind::Open),
             Ending::HangUp => (language.get_text(Text::Goodbye).into(), AnswerKind::Open),

@@ -317,7 +317,7 @@ pub(super) struct Counts {
     pub recording: u8,
     #[serde(skip_serializing_if = "is_default")]
     pub code_attempt: u8,
-    /// Details since the agent last listed the other requests.
+    /// Details that count toward the next list of the other requests.
     #[serde(skip_serializing_if = "is_default")]
     pub detail: u8,
     /// Limits that the call has reached.

@@ -15,8 +15,8 @@ const MAX_WORDS_BEFORE_CONTINUATION: u32 = 2;
 const MAX_TRANSFER_KEY_COUNT: usize = 5;
 /// In a shorter turn, any missing word is likely to change the meaning.
 const MIN_FRAGMENT_WORD_COUNT: usize = 4;
-/// After this many details, the agent lists the other requests that it serves.
-const DETAIL_COUNT_PER_OPTIONS: u8 = 4;
+/// At this detail, and then at every second one, the agent lists the other requests that it serves.
+const DETAIL_COUNT_FOR_OPTIONS: u8 = 4;
 
 impl Step<'_> {
     pub(super) fn apply_words(&mut self) {
@@ -339,11 +339,12 @@ impl Step<'_> {
                 self.output.remark = Some(Text::DetailOnlyNoted)
             }
             _ => {
-                state.counts.detail = (state.counts.detail + 1) % DETAIL_COUNT_PER_OPTIONS;
-                self.output.remark = Some(match state.counts.detail {
-                    0 => Text::DetailNotedWithOptions,
-                    _ => Text::DetailNoted,
-                });
+                state.counts.detail += 1;
+                self.output.remark = Some(Text::DetailNoted);
+                if state.counts.detail >= DETAIL_COUNT_FOR_OPTIONS {
+                    state.counts.detail = DETAIL_COUNT_FOR_OPTIONS - 2;
+                    self.output.remark = Some(Text::DetailNotedWithOptions);
+                }
             }
         }
     }

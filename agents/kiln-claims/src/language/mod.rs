@@ -42,7 +42,7 @@ define_keys! {
     ClaimRequest FirstClaim SecondClaim ThirdClaim LastClaim OtherClaim ClaimMention FollowUp
     Status Timing Cover Payout Refusal OfferRefusal ApprovalMention Dispute OfferDispute BankChange OtherHolder ClaimWithdrawal
     OtherPolicy OtherService NoteRequest Question Transfer TransferRefusal Goodbye Repeat Wait
-    Identity Recording Emergency SafeWord
+    Identity Recording Emergency SafeWord LossSubject Person
 }
 
 define_keys! {
