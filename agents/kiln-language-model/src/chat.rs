@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use crate::settings::EndpointSettings;
-use crate::{Settings, build_client_builder, read_secret};
+use crate::{Settings, read_secret};
 
 const DEFAULT_TIMEOUT_MS: u32 = 10_000;
 /// Bounds the memory of a response that never ends.
@@ -196,7 +196,7 @@ impl ChatClient {
         );
         Ok(Self {
             timeout,
-            http: build_client_builder(&settings.url)
+            http: kiln_endpoint::build_http_client(&settings.url)
                 .connect_timeout(timeout)
                 .read_timeout(timeout)
                 .build()?,

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::response_body::{BodyOutcome, classify_body};
 use crate::settings::ToolSettings;
-use crate::{Settings, build_client_builder, read_secret};
+use crate::{Settings, read_secret};
 
 /// The controller's limit for an attempt is 35 s.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,7 +37,7 @@ pub fn build_toolbox(
                 url.insert_str(0, base_url.trim_end_matches('/'));
                 token = token.or(base_token.map(String::from));
             }
-            let http = build_client_builder(&url)
+            let http = kiln_endpoint::build_http_client(&url)
                 .timeout(RESPONSE_TIMEOUT)
                 .build()?;
             let tool = Arc::new(HttpTool {

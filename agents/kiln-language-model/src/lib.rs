@@ -16,18 +16,6 @@ pub use agent::LanguageModelAgent;
 pub use http_tool::build_toolbox;
 pub use settings::Settings;
 
-fn build_client_builder(url: &str) -> reqwest::ClientBuilder {
-    let builder = reqwest::Client::builder()
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none());
-    // Plain HTTP must not require, or spend memory on, the system's root certificates.
-    if url.starts_with("http:") {
-        builder.tls_certs_only([])
-    } else {
-        builder
-    }
-}
-
 /// Reads the secret in the environment variable `name`, if there is a name.
 fn read_secret(name: Option<&str>) -> anyhow::Result<Option<String>> {
     name.map(|name| {

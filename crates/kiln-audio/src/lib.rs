@@ -5,6 +5,7 @@
 pub mod detector;
 pub mod g711;
 pub mod pitch;
+pub mod resampler;
 pub mod vad;
 pub mod wav;
 

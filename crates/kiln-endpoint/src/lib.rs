@@ -24,6 +24,19 @@ const MAX_PROBE_DELAY: Duration = Duration::from_secs(4);
 /// The longest `Retry-After` that is honoured.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(120);
 
+/// Starts an HTTP client for `url`. It follows no redirect and uses no proxy, so a key goes only there.
+pub fn build_http_client(url: &str) -> reqwest::ClientBuilder {
+    let builder = reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none());
+    // Plain HTTP must not require, or spend memory on, the system's root certificates.
+    if url.starts_with("http:") {
+        builder.tls_certs_only([])
+    } else {
+        builder
+    }
+}
+
 /// Speaks one endpoint's protocol.
 pub trait Client: Send + Sync + 'static {
     /// Sends the cheapest request which shows that the endpoint serves. It must end within a timeout.
@@ -55,6 +68,11 @@ impl Capacity {
     pub fn count_slots(&self) -> u32 {
         let (states, now) = (self.0.states.lock(), Instant::now());
         states.iter().map(|state| state.count_slots(now)).sum()
+    }
+
+    /// The same for the endpoint at `index`.
+    pub fn count_endpoint_slots(&self, index: usize) -> u32 {
+        self.0.states.lock()[index].count_slots(Instant::now())
     }
 
     /// Divides the limits among the workers. Fewer slots apply at once, and more after 10 s.

@@ -1,7 +1,6 @@
 //! The `reasoning` stage for an agent that runs at its own speed, on a Tokio side thread.
 
 use std::io;
-use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Instant;
 
 use kiln_agent::{AnyAgent, Speech, StepError};
@@ -10,12 +9,9 @@ use kiln_net::NodeHandle;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{FailureReason, ReplyWords, Request, request, response};
-use rustc_hash::FxHashMap;
-use tokio::runtime::Runtime;
-use tokio::task::JoinHandle;
 
 use crate::keepalive::Keepalive;
-use crate::{JobEvent, JobId, Model, build_failure};
+use crate::{JobEvent, JobId, JobTasks, Model, build_failure};
 
 /// A slot costs one task, which mostly waits for a language model.
 const SLOT_COUNT: u32 = 256;
@@ -24,48 +20,19 @@ const SLOT_COUNT: u32 = 256;
 pub struct AgentModel {
     agent: AnyAgent,
     capacity: Option<Capacity>,
-    runtime: Runtime,
-    tasks: FxHashMap<JobId, JoinHandle<()>>,
-    queue: EventQueue,
-    receiver: Receiver<(JobId, Option<response::Kind>)>,
-}
-
-/// Carries each job's responses, and then `None`.
-#[derive(Clone)]
-struct EventQueue {
-    sender: Sender<(JobId, Option<response::Kind>)>,
+    tasks: JobTasks,
     node: NodeHandle,
-}
-
-impl EventQueue {
-    fn push_event(&self, job_id: JobId, response: Option<response::Kind>) {
-        if self.sender.send((job_id, response)).is_ok() {
-            self.node.wake();
-        }
-    }
-}
-
-/// Frees the job's slot when its task ends or is aborted.
-struct SlotGuard(EventQueue, JobId);
-
-impl Drop for SlotGuard {
-    fn drop(&mut self) {
-        self.0.push_event(self.1, None);
-    }
 }
 
 impl AgentModel {
     /// Starts the thread that runs `agent`. Each response wakes `node`.
     pub fn new(agent: AnyAgent, node: NodeHandle) -> io::Result<Self> {
-        let (sender, receiver) = channel();
-        let runtime = crate::tool::build_runtime("agent")?;
+        let handle = node.clone();
         Ok(Self {
             agent,
             capacity: None,
-            runtime,
-            tasks: FxHashMap::default(),
-            queue: EventQueue { sender, node },
-            receiver,
+            tasks: JobTasks::new("agent", move || handle.wake())?,
+            node,
         })
     }
 
@@ -73,7 +40,7 @@ impl AgentModel {
     #[must_use]
     pub fn with_capacity(self, capacity: Option<Capacity>) -> Self {
         if let Some(capacity) = &capacity {
-            let node = self.queue.node.clone();
+            let node = self.node.clone();
             capacity.set_listener(move || node.wake());
         }
         Self { capacity, ..self }
@@ -90,8 +57,7 @@ impl Model for AgentModel {
     }
 
     fn start_job(&mut self, _now: Timestamp, job_id: JobId, request: Request) {
-        let (agent, queue) = (self.agent.clone(), self.queue.clone());
-        let guard = SlotGuard(queue.clone(), job_id);
+        let agent = self.agent.clone();
         let can_continue = agent.can_continue().then_some(true);
         let build_words = move |text, plan| {
             response::Kind::Words(ReplyWords {
@@ -103,18 +69,19 @@ impl Model for AgentModel {
         };
         let keepalive = Keepalive::new(Instant::now());
         let (word_keepalive, timeout_keepalive) = (keepalive.clone(), keepalive.clone());
-        let mut speech = Speech::new(request.reply_prefix(), move |text| {
-            word_keepalive.record_words(Instant::now());
-            queue.push_event(job_id, Some(build_words(text, None)))
-        })
-        .with_timeout_listener(move |timeout| {
-            timeout_keepalive.extend_timeout(timeout, Instant::now())
-        });
-        let task = self.runtime.spawn(async move {
+        self.tasks.spawn_job(job_id, |output| async move {
+            let word_output = output.clone();
+            let mut speech = Speech::new(request.reply_prefix(), move |text| {
+                word_keepalive.record_words(Instant::now());
+                word_output.send_response(build_words(text, None))
+            })
+            .with_timeout_listener(move |timeout| {
+                timeout_keepalive.extend_timeout(timeout, Instant::now())
+            });
             let Some(request::Kind::Reasoning(input)) = &request.kind else {
                 unreachable!("the worker checks the request's stage")
             };
-            let send_keepalive = || guard.0.push_event(job_id, Some(build_words(String::new(), None)));
+            let send_keepalive = || output.send_response(build_words(String::new(), None));
             let result = tokio::select! {
                 result = agent.run_step(input, &mut speech) => result,
                 never = keepalive.run_timer(send_keepalive) => match never {},
@@ -127,26 +94,16 @@ impl Model for AgentModel {
                     build_failure(FailureReason::Error)
                 }
             };
-            guard.0.push_event(job_id, Some(response));
-            drop(guard);
+            output.send_response(response);
         });
-        self.tasks.insert(job_id, task);
     }
 
     fn abort_job(&mut self, _now: Timestamp, job_id: JobId) {
-        if let Some(task) = self.tasks.get(&job_id) {
-            task.abort();
-        }
+        self.tasks.abort_job(job_id);
     }
 
     fn poll_event(&mut self, now: Timestamp) -> Option<JobEvent> {
-        Some(match self.receiver.try_recv().ok()? {
-            (job_id, Some(response)) => JobEvent::Output(job_id, response),
-            (job_id, None) => {
-                self.tasks.remove(&job_id);
-                JobEvent::Finished(job_id, now)
-            }
-        })
+        self.tasks.poll_event(now)
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {

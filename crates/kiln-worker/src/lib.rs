@@ -11,6 +11,7 @@ mod keepalive;
 mod model;
 mod slot_time;
 mod subset;
+mod tasks;
 mod tool;
 mod worker;
 
@@ -18,5 +19,6 @@ pub use agent::AgentModel;
 pub use driver::{Settings, run};
 pub use model::{JobEvent, JobId, Model};
 pub use subset::Subset;
+pub use tasks::{JobOutput, JobTasks};
 pub use tool::{ToolModel, build_tool_call};
 pub use worker::{Worker, build_failure};

@@ -5,7 +5,6 @@
 
 mod executor;
 mod recognition;
-mod resampler;
 mod runtime;
 mod store;
 mod synthesis;

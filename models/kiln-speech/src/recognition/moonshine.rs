@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result};
 use kiln_audio::SAMPLE_RATE_HZ;
+use kiln_audio::resampler::Resampler;
 use kiln_protocol::dialogue::AnswerKind;
 use kiln_protocol::worker::AsrRequest;
 use rten::{Model, NodeId, Value};
@@ -12,7 +13,6 @@ use serde::Deserialize;
 
 use super::digits::{DigitBias, EXPECTED_BIAS, REPAIR_BIAS, is_damaged_dictation};
 use crate::ModelStore;
-use crate::resampler::Resampler;
 use crate::runtime::{Runner, load_graph, load_json};
 use crate::store::{MOONSHINE_DECODER, MOONSHINE_ENCODER, MOONSHINE_TOKENIZER};
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kiln_audio::g711::encode_ulaw;
+use kiln_audio::resampler::Resampler;
 use kiln_audio::{FRAME_BYTES, SAMPLE_RATE_HZ};
 use kiln_protocol::FRAME_DURATION;
 use kiln_protocol::node::Stage;
@@ -26,7 +27,6 @@ use self::cache::{ClauseCache, Lookup};
 pub(crate) use self::numerals::{NUMBER_WORDS, TENS};
 use self::phonemes::Phonemizer;
 use crate::executor::{Engine, Job, Progress, StepContext};
-use crate::resampler::Resampler;
 use crate::runtime::{Runner, load_graph, load_json};
 use crate::store::PIPER_CONFIG;
 use crate::{ModelStore, Settings, SpeechModel, Voice};

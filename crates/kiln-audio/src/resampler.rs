@@ -3,14 +3,14 @@
 use std::f32::consts::PI;
 use std::ops::Range;
 
-use kiln_audio::SAMPLE_RATE_HZ;
+use crate::SAMPLE_RATE_HZ;
 
 /// The filter extends this many telephone samples to each side.
 const HALF_WIDTH: usize = 24;
 const CUTOFF_HZ: f32 = 3_750.0;
 
 /// Converts to or from the telephone rate.
-pub(crate) struct Resampler {
+pub struct Resampler {
     /// Input samples for each `phases.len()` output samples.
     input_period: usize,
     /// The input samples that an output sample needs on each side.
@@ -19,6 +19,7 @@ pub(crate) struct Resampler {
 }
 
 impl Resampler {
+    /// One of the rates, in hertz, should be the telephone's.
     pub fn new(input_rate: usize, output_rate: usize) -> Self {
         let phase_count = (1..output_rate)
             .find(|count| (count * input_rate).is_multiple_of(output_rate))
@@ -61,11 +62,22 @@ impl Resampler {
             let samples = input
                 .get(center.saturating_sub(self.radius)..)
                 .unwrap_or_default();
-            std::iter::zip(taps, samples)
-                .map(|(tap, sample)| tap * sample)
-                .sum()
+            compute_dot_product(taps, samples)
         })
     }
+}
+
+/// Separate sums let the compiler vectorize it.
+fn compute_dot_product(left: &[f32], right: &[f32]) -> f32 {
+    let length = left.len().min(right.len());
+    let [(left, left_rest), (right, right_rest)] =
+        [left, right].map(|values| values[..length].as_chunks::<8>());
+    let mut sums = [0.0; 8];
+    for (left, right) in std::iter::zip(left, right) {
+        sums = std::array::from_fn(|lane| sums[lane] + left[lane] * right[lane]);
+    }
+    let rest = std::iter::zip(left_rest, right_rest).map(|(left, right)| left * right);
+    sums.into_iter().chain(rest).sum()
 }
 
 #[cfg(test)]
