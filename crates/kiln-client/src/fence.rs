@@ -10,8 +10,11 @@ use kiln_protocol::ingest::SoundThresholds;
 use crate::gaps::GapCause;
 
 /// The short fence applies once the caller's input has been unread for this long. So no frame
-/// plays under the long fence much later than the clock of the next `Uplink`.
-const MAX_UNREAD_DURATION: Duration = Duration::from_millis(40);
+/// plays under the long fence over 80 ms after the clock of the next `Uplink`, which a full batch
+/// backdates by up to 20 ms. A lower value turns inaudible pauses of the client into stutter.
+const MAX_UNREAD_DURATION: Duration = Duration::from_millis(60);
+/// The controller has paused the audio once it has handled this much speech.
+const DETECTION_DURATION: Duration = Duration::from_millis(60);
 
 /// One call's stamp, and what decides between the two fence ages.
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
@@ -23,6 +26,10 @@ pub struct Fence {
     start_flagged_at: Timestamp,
     /// The same for audio that continues.
     continuation_flagged_at: Timestamp,
+    /// When the caller's latest sound began.
+    onset_at: Timestamp,
+    /// When its last frame arrived.
+    sound_at: Timestamp,
     /// When delayed caller frames last arrived. They can hold more speech than the short fence allows for.
     backlog_at: Timestamp,
 }
@@ -63,9 +70,23 @@ impl Fence {
         if has_loss || level >= thresholds.start_level {
             self.start_flagged_at = self.start_flagged_at.max(received_at);
         }
+        if level >= thresholds.start_level && received_at > self.sound_at {
+            if received_at - self.sound_at > DETECTION_DURATION {
+                self.onset_at = received_at;
+            }
+            self.sound_at = received_at;
+        }
         if level >= thresholds.continuation_level {
             self.continuation_flagged_at = self.continuation_flagged_at.max(received_at);
         }
+    }
+
+    /// Returns whether the frames after the stamp may be speech that the controller could not yet
+    /// detect. Its detection and the short fence together would allow a start 140 ms into it.
+    #[inline]
+    fn may_hide_speech(&self) -> bool {
+        self.stamp < self.backlog_at
+            || self.stamp <= self.sound_at.min(self.onset_at + DETECTION_DURATION)
     }
 
     /// Returns why [`Self::allows_frame`] holds audio that continues.
@@ -96,7 +117,7 @@ impl Fence {
             && now - input_read_at <= MAX_UNREAD_DURATION;
         let max_age = match is_long {
             true => LONG_FENCE_AGE,
-            false if is_start && self.stamp < self.backlog_at => return false,
+            false if is_start && self.may_hide_speech() => return false,
             false => SHORT_FENCE_AGE,
         };
         now - self.stamp <= max_age

@@ -101,7 +101,10 @@ impl<Id: Copy + Eq> Client<Id> {
     fn flag_retained_frames(&mut self, handle: CallHandle) {
         let call = &mut self.calls[handle.index()];
         let frames = (self.retention).gather_frames(&mut call.unacknowledged_frames);
-        for frame in frames.iter().rev().take(FLAGGED_FRAME_COUNT) {
+        for frame in frames
+            .iter()
+            .skip(frames.len().saturating_sub(FLAGGED_FRAME_COUNT))
+        {
             call.playout.fence.record_caller_frame(frame);
         }
     }

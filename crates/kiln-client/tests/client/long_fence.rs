@@ -167,12 +167,19 @@ fn audio_continues_while_caller_frames_are_overdue() {
 }
 
 #[test]
-fn audio_starts_after_delayed_speech_only_once_the_controller_has_handled_it() {
-    for (frame_count, expected_count) in [(1, 1), (7, 0)] {
+fn audio_starts_in_a_sound_only_once_the_controller_has_handled_its_onset_and_its_backlog() {
+    for (earlier_frame_count, burst_frame_count, expected_count) in
+        [(0, 1, 0), (2, 1, 0), (6, 1, 1), (6, 7, 0)]
+    {
         let (mut harness, call) = start_call();
         harness.controllers[0].round_trip_ms = 20;
+        harness.controllers[0].is_log_unavailable = true;
+        for _ in 0..earlier_frame_count {
+            harness.client.send_frame(harness.now, call, &LOUD);
+            harness.advance_ms(20);
+        }
         send_reply(&mut harness, 1);
-        for _ in 0..frame_count {
+        for _ in 0..burst_frame_count {
             harness.client.send_frame(harness.now, call, &LOUD);
         }
         harness.advance_ms(1);
@@ -208,6 +215,14 @@ fn no_frame_plays_after_a_pause_of_the_client_until_it_has_read_its_input() {
     assert_eq!(harness.client.poll_event(harness.now), None);
     harness.advance_ms(5);
     assert_eq!(count_played_frames(&harness), 2);
+}
+
+#[test]
+fn audio_continues_at_once_after_a_pause_of_the_client_that_is_not_audible() {
+    let (mut harness, _) = start_paused_reply();
+    harness.advance_ms(100);
+    harness.now += Duration::from_millis(50);
+    assert!(harness.client.poll_event(harness.now).is_some());
 }
 
 #[test]
