@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Debian's SIP phone, tester and proxy call a local cluster, on loopback.
 # phase: calls
-# pip: pytest-xdist
+# pip: pytest-xdist websockets
 # apt: baresip-core sip-tester kamailio rtpengine-daemon
 # apt: asterisk-core-sounds-en-wav asterisk-core-sounds-es-wav asterisk-core-sounds-fr-wav
 # apt: asterisk-core-sounds-it-wav asterisk-core-sounds-ru-wav

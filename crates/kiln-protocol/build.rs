@@ -11,6 +11,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".kiln.dialogue.Plan.consent")
         .boxed(".kiln.dialogue.Plan.transfer")
         .boxed(".kiln.worker.Request.speech")
+        .boxed(".kiln.ingest.EndCall.transfer")
         .extern_path(".kiln.common", "crate");
     for package in [
         ".kiln.dialogue",

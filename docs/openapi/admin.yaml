@@ -237,12 +237,12 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/ErasureReport" } } }
         default: { $ref: "#/components/responses/Error" }
 webhooks:
-  callEnded:
+  callEvent:
     post:
-      summary: Sent to `console.webhook_url` at least once for each call
+      summary: Sent to `console.webhook_url` at least once for each transfer attempt and each ended call
       security: []
       parameters:
-        - { name: webhook-id, in: header, required: true, schema: { $ref: "#/components/schemas/CallId" } }
+        - { name: webhook-id, in: header, required: true, description: "The call's id, followed by `-ATTEMPT` in `call.transferring`", schema: { type: string } }
         - { name: webhook-timestamp, in: header, required: true, description: Unix seconds of this attempt, schema: { type: integer } }
         - { name: webhook-signature, in: header, required: true, description: "`v1,` and the base64 HMAC-SHA256 of `ID.TIMESTAMP.BODY`", schema: { type: string } }
       requestBody:
@@ -286,8 +286,19 @@ components:
       type: object
       required: [type, timestamp, data]
       properties:
-        type: { enum: [call.transferred, call.ended] }
-        timestamp: { type: string, format: date-time, description: The end of the call }
+        type: { enum: [call.transferring, call.transferred, call.ended] }
+        timestamp: { type: string, format: date-time, description: The start of the attempt or the end of the call }
+        transfer:
+          type: object
+          description: The attempt. In the event of an ended call, its last one
+          required: [attempt, desk, reason, policy, claim, summary]
+          properties:
+            attempt: { type: integer, minimum: 1 }
+            desk: { type: string }
+            reason: { enum: [transferred, platform_failure] }
+            policy: { type: [string, "null"], description: The label `policy` }
+            claim: { type: [string, "null"], description: The label `claim` }
+            summary: { type: string, description: "The agent's, or else the caller's first 200 words" }
         data: { $ref: "#/components/schemas/Call", description: "Masked, with empty `attempts`, `replies` and `records`. The audio is not read, so `has_recording` is absent" }
     Stages:
       type: array
@@ -381,7 +392,7 @@ components:
             required: [at_ms, kind, description]
             properties:
               at_ms: { type: integer }
-              kind: { enum: [takeover, new_leg, gap, late_speech, platform_failed, transfer_failed, closed] }
+              kind: { enum: [takeover, new_leg, gap, late_speech, platform_failed, transfer, transfer_failed, closed] }
               description: { type: string }
         actions: { type: array, items: { $ref: "#/components/schemas/Action" } }
         records:

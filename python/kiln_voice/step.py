@@ -133,5 +133,7 @@ class Step:
     def end_call(self) -> None:
         self.plan.ending = dialogue_pb2.ENDING_HANG_UP
 
-    def transfer_call(self) -> None:
+    def transfer_call(self, desk: str | None = None, *, summary: str | None = None) -> None:
+        """Transfers to `[desk.NAME]` of the cluster file, which gets `summary` before it rings."""
         self.plan.ending = dialogue_pb2.ENDING_TRANSFER
+        self.plan.transfer.CopyFrom(dialogue_pb2.TransferRequest(desk=desk, summary=summary))

@@ -148,19 +148,28 @@ def test_only_an_administrator_gets_card_and_bank_numbers(
 
 
 def test_webhook_is_signed_masked_and_retried(call_id: str) -> None:
-    for _ in ["failure", "retry"]:
+    # The receiver fails the first request.
+    for event_id, event_type in [
+        *[(f"{call_id}-1", "call.transferring")] * 2,
+        (call_id, "call.transferred"),
+    ]:
         headers, body = deliveries.get(timeout=60)
-        message = f"{call_id}.{headers['webhook-timestamp']}.".encode() + body
+        message = f"{event_id}.{headers['webhook-timestamp']}.".encode() + body
         signature = base64.b64encode(hmac.digest(WEBHOOK_KEY, message, "sha256")).decode()
-        assert (headers["webhook-id"], headers["webhook-signature"]) == (call_id, f"v1,{signature}")
+        assert (headers["webhook-id"], headers["webhook-signature"]) == (
+            event_id,
+            f"v1,{signature}",
+        )
         assert abs(int(headers["webhook-timestamp"]) - time.time()) < 600
-    event = json.loads(body)
-    jsonschema.validate(event, API_DOCUMENT | {"$ref": "#/components/schemas/WebhookEvent"})
-    call = event["data"]
-    assert (event["type"], call["labels"]["policy"]) == ("call.transferred", "4821930775")
-    assert "open_claim" in [action["tool"] for action in call["actions"]]
-    assert {line["speaker"] for line in call["transcript"]} == {"agent", "caller"}
-    assert [words for words in SECRET_WORDS if words in body.decode()] == []
+        event = json.loads(body)
+        jsonschema.validate(event, API_DOCUMENT | {"$ref": "#/components/schemas/WebhookEvent"})
+        call, transfer = event["data"], event["transfer"]
+        assert (event["type"], call["labels"]["policy"]) == (event_type, "4821930775")
+        assert (transfer["policy"], transfer["claim"]) == ("4821930775", call["labels"]["claim"])
+        assert "kitchen" in transfer["summary"]
+        assert "open_claim" in [action["tool"] for action in call["actions"]]
+        assert {line["speaker"] for line in call["transcript"]} == {"agent", "caller"}
+        assert [words for words in SECRET_WORDS if words in body.decode()] == []
 
 
 def test_access_log_names_who_listened_exported_and_erased(

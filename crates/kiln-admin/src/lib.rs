@@ -59,7 +59,7 @@ pub use search::{CallList, CallListing, CallQuery, CallState};
 pub use settings::Settings;
 pub use tool_runner::{ClusterTools, ToolAttempt, ToolRunner};
 pub use verify::ArchiveReport;
-pub use webhook::Webhook;
+pub use webhook::{TransferAnnouncer, Webhook};
 
 /// The search index's subdirectory of the data directory. It is a cache, and can be deleted.
 pub const INDEX_DIRECTORY: &str = "search-index";

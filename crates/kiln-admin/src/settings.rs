@@ -20,7 +20,7 @@ pub struct Settings {
     pub proxy_token: Option<Secret>,
     /// The request header in which the proxy names the operator.
     pub proxy_user_header: String,
-    /// An HTTP URL that receives each call once it has ended.
+    /// An HTTP URL that receives each transfer before its desk rings, and each call once it has ended.
     pub webhook_url: Option<String>,
     /// The base64 key that signs the requests to `webhook_url`.
     pub webhook_secret: Option<Secret>,

@@ -6,6 +6,9 @@
 //! An id has its controller's clock, so a new call can lie below the watermark. The change streams
 //! name those calls, and the archive also holds the positions up to which all of them are delivered.
 
+mod event;
+mod transfers;
+
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
@@ -14,13 +17,13 @@ use futures::future::join_all;
 use kiln_archive::Secret;
 use kiln_net::read_unix_ms;
 use kiln_protocol::CallId;
-use serde_json::json;
 
+use self::event::Event;
+pub use self::transfers::TransferAnnouncer;
 use crate::index::StreamPositions;
-use crate::masking::mask_call;
 use crate::restore_guard::read_lost_calls;
 use crate::search::{build_id_bound, list_all_ids};
-use crate::{Admin, CallState, Error, RUNTIME, Settings};
+use crate::{Admin, Error, RUNTIME, Settings};
 
 const COLLECTION: &str = "webhook";
 const WATERMARK: &str = "watermark";
@@ -69,9 +72,16 @@ impl Webhook {
         format!("v1,{}", BASE64_STANDARD.encode(tag))
     }
 
+    async fn send_events(&self, events: Vec<Event>) -> Result<(), String> {
+        for event in events {
+            self.send_event(event).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the cause of a failure, without the URL, which may hold credentials.
-    async fn send_event(&self, call_id: CallId, body: String) -> Result<(), String> {
-        let (id, unix_s) = (call_id.to_string(), read_unix_ms() / 1000);
+    async fn send_event(&self, Event { id, body }: Event) -> Result<(), String> {
+        let unix_s = read_unix_ms() / 1000;
         let request = (self.client.post(&self.url))
             .header("content-type", "application/json")
             .header("webhook-signature", self.sign_message(&id, unix_s, &body))
@@ -99,20 +109,19 @@ impl Admin {
             let call_ids = self
                 .index
                 .list_due_deliveries(unix_ms, MAX_CONCURRENT_REQUESTS)?;
-            let bodies = self
+            let events = self
                 .reader
                 .archive()
-                .map_concurrently(&call_ids, |&id| self.build_event(id));
-            let deliver_call = |(call_id, body): (CallId, Result<Option<String>, Error>)| async move {
-                let result = match body {
-                    Ok(Some(body)) => webhook.send_event(call_id, body).await,
-                    Ok(None) => Ok(()),
+                .map_concurrently(&call_ids, |&id| self.build_events(id));
+            let deliver_call = |(call_id, events): (CallId, Result<Vec<Event>, Error>)| async move {
+                let result = match events {
+                    Ok(events) => webhook.send_events(events).await,
                     Err(error) => Err(error.to_string()),
                 };
                 (call_id, result)
             };
             let results =
-                RUNTIME.block_on(join_all(call_ids.into_iter().zip(bodies).map(deliver_call)));
+                RUNTIME.block_on(join_all(call_ids.into_iter().zip(events).map(deliver_call)));
             if let Some((call_id, Err(cause))) = results.iter().find(|(_, result)| result.is_err())
             {
                 tracing::warn!(%call_id, cause, "a delivery to `webhook_url` failed and will be retried");
@@ -173,30 +182,17 @@ impl Admin {
         Ok(build_id_bound(end_ms.min(unix_ms - WATERMARK_DELAY_MS)))
     }
 
-    /// Returns `None` for an erased or lost call. The audio is not read, as that would be all of the archive.
-    fn build_event(&self, call_id: CallId) -> Result<Option<String>, Error> {
+    /// Returns no event for an erased or lost call. The audio is not read, as that would be all of the archive.
+    fn build_events(&self, call_id: CallId) -> Result<Vec<Event>, Error> {
         let log = match self.read_log(call_id) {
             Err(Error::NotFound(_))
                 if read_lost_calls(self.reader.archive())?.contains(&call_id) =>
             {
-                return Ok(None);
+                return Ok(Vec::new());
             }
             result => result?,
         };
-        let mut call = self.build_call_detail(&log, None, Vec::new())?;
-        let event_type = match call.listing.close_reason.as_deref() {
-            _ if call.listing.state == CallState::Erased => return Ok(None),
-            Some("transferred") => "call.transferred",
-            _ => "call.ended",
-        };
-        let timestamp = crate::to_timestamp(call_id.unix_ms() + call.listing.duration_ms);
-        (call.attempts, call.replies) = Default::default();
-        let mut data = mask_call(call);
-        if let Some(fields) = data.as_object_mut() {
-            fields.remove("has_recording");
-        }
-        Ok(Some(
-            json!({ "type": event_type, "timestamp": timestamp, "data": data }).to_string(),
-        ))
+        let call = self.build_call_detail(&log, None, Vec::new())?;
+        Ok(event::list_final_events(&call))
     }
 }

@@ -50,6 +50,7 @@ impl Receipt {
                 Durable::Release(DurableRelease(result.id))
             }
             Kind::HoldCompleted(completed) => Durable::Hold(completed.id),
+            Kind::TransferStarted(started) => Durable::Transfer(started.attempt),
             Kind::LineClosed(closed) => Durable::LineClosed(closed.reason()),
             Kind::CallClosed(closed) => Durable::CallClosed(closed.reason()),
             _ => return None,
@@ -68,6 +69,7 @@ pub(crate) enum Durable {
     Words(DurableWords),
     Hold(ActionId),
     Release(DurableRelease),
+    Transfer(u32),
     LineClosed(CloseReason),
     CallClosed(CloseReason),
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kiln_protocol::frame::AgentFrame;
-use kiln_protocol::ingest::SetFence;
+use kiln_protocol::ingest::{SetFence, Transfer};
 use kiln_protocol::record::{CloseReason, Record};
 use kiln_protocol::sequence::Append;
 use kiln_protocol::{Epoch, Timestamp};
@@ -119,7 +119,9 @@ pub enum Output {
     /// Cancel a request whose epoch is still live.
     Abort(RequestId),
     /// Ask the client to hang up or to transfer the call.
-    EndCall(CloseReason),
+    EndCall(CloseReason, Option<Box<Transfer>>),
+    /// Deliver the webhook of this transfer attempt, and then call [`crate::Call::handle_transfer_announcement`].
+    AnnounceTransfer(u32),
     /// The end of the conversation is durable, so the client can be released. The call remains
     /// hosted while it finishes its actions.
     LineClosed(CloseReason),

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `line`, `recognizer` | Split the caller's frames into utterances and obtain their transcripts |
 //! | `policy` | Decide how long a pause must be to end the turn |
-//! | `history`, `heard`, `due_prompt` | The state that the log records imply |
+//! | `history`, `heard`, `due_prompt`, `transfers` | The state that the log records imply |
 //! | `commit` | The proof of durability that audio and tool requests need |
 //! | `playout` | Send the agent's audio, and track the client's fence |
 //! | `consent` | Follow each request for consent to its outcome |
@@ -20,6 +20,7 @@ mod call;
 mod commit;
 mod consent;
 mod context;
+mod desks;
 mod due_prompt;
 mod heard;
 mod history;
@@ -34,10 +35,12 @@ mod repeat_request;
 mod request;
 mod settings;
 mod timing;
+mod transfers;
 
 pub use call::{Call, RestoredLog, SNAPSHOT_FORMAT, SnapshotError, Snapshotter};
 pub use commit::{CommittedAction, Receipt};
 pub use context::{Context, LoadHint, Output};
+pub use desks::{AGENT_FALLBACK, DEFAULT_DESK, Desk, Desks};
 pub use metrics::Metrics;
 pub use playout::{FenceTracker, Stamp};
 pub use prompts::{Prompt, PromptKind, Prompts};

@@ -60,4 +60,8 @@ define_metrics! {
     actions_parked,
     /// Calls transferred because the platform could not continue.
     platform_failures,
+    /// Transfers that went to the default desk because the plan's desk does not exist.
+    unknown_desks,
+    /// Desks that rang before their webhook was delivered.
+    transfer_webhook_timeouts,
 }

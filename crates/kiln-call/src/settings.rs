@@ -53,6 +53,14 @@ pub struct Settings {
     pub idempotency_window_ms: u32,
     /// A call without caller frames for this long is closed as lost.
     pub resume_timeout_ms: u32,
+    /// A desk rings after this long, even if its webhook is not delivered.
+    pub transfer_webhook_timeout_ms: u32,
+    /// The host delivers a webhook for each transfer.
+    #[serde(skip)]
+    pub announces_transfers: bool,
+    /// The cluster file's `[desk.NAME]` tables.
+    #[serde(skip)]
+    pub desks: crate::Desks,
 }
 
 impl Default for Settings {
@@ -80,6 +88,9 @@ impl Default for Settings {
             action_deferral_ms: 300_000,
             idempotency_window_ms: 20 * 3_600_000,
             resume_timeout_ms: 15_000,
+            transfer_webhook_timeout_ms: 2_000,
+            announces_transfers: false,
+            desks: Default::default(),
         }
     }
 }
@@ -171,6 +182,7 @@ impl Settings {
             action_deferral_ms: 1_000, u32::MAX;
             idempotency_window_ms: 60_000, u32::MAX;
             resume_timeout_ms: 1_000, 600_000;
+            transfer_webhook_timeout_ms: 0, 10_000;
         }
         self.turn.validate()
     }

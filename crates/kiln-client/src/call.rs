@@ -1,6 +1,6 @@
 //! The client's state for one call.
 
-use kiln_protocol::ingest::{Attach, Open, Resume, SourceKind, client_control};
+use kiln_protocol::ingest::{Attach, EndCall, Open, Resume, SourceKind, Transfer, client_control};
 use kiln_protocol::{FRAME_DURATION, Timestamp, prefetch_bytes};
 use smallvec::SmallVec;
 
@@ -80,6 +80,8 @@ pub(crate) struct Call {
     /// Connections that failed since the last backoff.
     pub tried_connections: SmallVec<[usize; 2]>,
     pub resume_counter: u32,
+    /// From the latest `EndCall`.
+    pub transfer: Option<Box<Transfer>>,
 }
 
 impl Call {
@@ -108,6 +110,7 @@ impl Call {
             lease: Lease::default(),
             tried_connections: SmallVec::new(),
             resume_counter: 0,
+            transfer: None,
             is_failing_over: false,
         }
     }
@@ -126,13 +129,14 @@ impl Call {
         }
     }
 
-    /// Returns whether a close or a transfer failure is in flight, so that an `EndCall` is a repeat.
-    pub fn has_answered_end_request(&self) -> bool {
+    /// Returns whether a close or its transfer's failure is in flight, so that `end_call` is a repeat.
+    pub fn has_answered_end_request(&self, end_call: &EndCall) -> bool {
+        let attempt = end_call.transfer.as_ref().map(|transfer| transfer.attempt);
         self.is_closing
-            || self
-                .unacknowledged_controls
-                .iter()
-                .any(|(_, control)| matches!(control, client_control::Kind::TransferFailed(_)))
+            || self.unacknowledged_controls.iter().any(|(_, control)| {
+                matches!(control, client_control::Kind::TransferFailed(failure)
+                    if failure.attempt.is_none() || failure.attempt >= attempt)
+            })
     }
 
     /// Returns whether a frame or a close is unacknowledged.

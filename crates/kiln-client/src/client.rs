@@ -9,13 +9,14 @@ mod placement;
 mod playout;
 mod shedding;
 mod sources;
+mod transfer;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kiln_liveness::LinkMonitor;
 use kiln_protocol::frame::{CallerFrame, SILENCE};
-use kiln_protocol::ingest::{Close, GatewayReport, Open, TransferFailed, Uplink, client_control};
+use kiln_protocol::ingest::{Close, GatewayReport, Open, Uplink, client_control};
 use kiln_protocol::record::{CloseReason, LatePacket};
 use kiln_protocol::{Audio, Timestamp};
 use rand::rngs::SmallRng;
@@ -211,15 +212,6 @@ impl<Id: Copy + Eq> Client<Id> {
             };
             self.send_control(now, handle, client_control::Kind::LatePacket(packet));
         }
-    }
-
-    /// Tells the agent that the transfer it requested failed and the caller is still on the line.
-    pub fn report_transfer_failure(&mut self, now: Timestamp, handle: CallHandle) {
-        self.send_control(
-            now,
-            handle,
-            client_control::Kind::TransferFailed(TransferFailed {}),
-        );
     }
 
     /// Closes the call after the frames sent so far. `Ended` follows once the close is durable.

@@ -10,7 +10,7 @@ use kiln_net::{CpuSampler, Event, Node, read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Service;
 
-use crate::{AdmissionSettings, Controller, Output, Settings};
+use crate::{AdmissionSettings, Controller, Output, Settings, TransferId};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest that a saturated controller handles input without sending to its clients and replicas.
@@ -20,18 +20,28 @@ const MAX_SILENCE: Duration = Duration::from_millis(100);
 const INPUT_SLICE: Duration = Duration::from_millis(100);
 const EVENTS_PER_CLOCK_READING: usize = 8;
 
+/// The sender of the `call.transferring` webhook.
+pub struct TransferWebhook {
+    /// Starts a delivery without blocking.
+    pub start_delivery: Box<dyn Fn(TransferId)>,
+    /// The transfers whose events the receiver has accepted.
+    pub deliveries: Receiver<TransferId>,
+}
+
 /// Hosts calls until `node` is asked to drain and every call has been handed over.
 ///
 /// Invalid `settings` are reported as [`io::ErrorKind::InvalidInput`]. `reloads` supplies new ratings.
 pub fn run(
-    settings: Settings,
+    mut settings: Settings,
     reloads: &Receiver<AdmissionSettings>,
+    webhook: Option<TransferWebhook>,
     mut node: Node,
     prompts: &kiln_agent::Prompts,
 ) -> io::Result<()> {
     settings
         .validate()
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
+    settings.call.announces_transfers = webhook.is_some();
     let poll_interval = Duration::from_micros(settings.process.poll_interval_us);
     let mut controller = Controller::new(
         settings,
@@ -94,6 +104,12 @@ pub fn run(
         }
         controller.set_backlogged(!client_events.is_empty());
         controller.dial_log_replicas(now, |address| node.connect(address, Service::Log));
+        if let Some(webhook) = &webhook {
+            for id in webhook.deliveries.try_iter() {
+                controller.handle_transfer_announcement(id, now);
+            }
+            std::iter::from_fn(|| controller.poll_transfer()).for_each(&webhook.start_delivery);
+        }
         controller.handle_timeout(now);
         send_outputs(&mut controller, &mut node);
         let is_ready = controller.is_ready(now);

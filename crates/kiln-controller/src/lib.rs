@@ -25,9 +25,10 @@ mod scheduler;
 mod settings;
 mod voices;
 
-pub use controller::Controller;
-pub use driver::run;
+pub use controller::{Controller, TransferId};
+pub use driver::{TransferWebhook, run};
 pub use error::SettingsError;
+pub use kiln_call::{AGENT_FALLBACK, DEFAULT_DESK, Desk, Desks};
 pub use kiln_liveness::{Budget, Resource};
 pub use output::Output;
 pub use settings::{AdmissionSettings, ProcessSettings, SchedulerSettings, Settings, SlotsPerCall};

@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use self::apology::Apology;
 use self::local::PromptPlayout;
 use self::source::{Ending, Role};
+use crate::desk::Desk;
 use crate::leg::{CallSource, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
@@ -276,8 +277,14 @@ impl Call {
         match (reason, self.check_ownership(now, context)) {
             _ if self.phase != Phase::Active => {}
             (CloseReason::Transferred | CloseReason::PlatformFailure, _) => {
+                // After a failed dial, the next desk's request can precede Twilio's new stream.
+                if matches!(self.media, Media::None) {
+                    return;
+                }
                 self.phase = Phase::Transferring(reason);
-                self.notify_leg(LegEvent::TransferRequested(reason));
+                let transfer = context.driver.client.get_transfer(self.handle);
+                let desk = transfer.and_then(Desk::from_transfer).map(Box::new);
+                self.notify_leg(LegEvent::TransferRequested(reason, desk));
             }
             // The call may continue at another gateway, so its frames must still be logged.
             (_, None) => return,

@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use kiln_client::{CallCredentials, Invitation};
 use kiln_net::NodeHandle;
+use kiln_protocol::ingest::TransferFailed;
 use kiln_protocol::node::{Member, Role};
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{CallId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::desk::Desk;
 use crate::overflow::SharedCapacity;
 use crate::request_pacer::RequestPacer;
 use crate::rtp::{ConfirmedSource, PORT_OBSERVATION_PERIOD, RtpParameters};
@@ -36,8 +38,10 @@ pub(crate) enum CarrierState {
     TwilioStream {
         call_sid: String,
     },
-    /// The next redirect dials the transfer target.
+    /// The next redirect dials `transfer_to`.
     TwilioTransfer(CloseReason),
+    /// The next redirect dials the desk.
+    TwilioDeskTransfer(CloseReason, Box<Desk>),
     /// Twilio retried the webhook, and its call continues under another id.
     TwilioDuplicate,
     Sip(Box<SessionState>),
@@ -112,7 +116,7 @@ pub enum Command {
     PressKey(u8),
     /// The carrier is ringing the transfer target; the call is on hold until the outcome.
     StartTransfer,
-    FailTransfer,
+    FailTransfer(TransferFailed),
     Close(CloseReason),
     /// Stops receiving and leaves the call to its other sources.
     EndSource,
@@ -150,7 +154,7 @@ pub enum LegEvent {
     /// The state of the last `SaveState` is durable.
     StateSaved,
     /// Answer with `Close` and the same reason, or with `FailTransfer`.
-    TransferRequested(CloseReason),
+    TransferRequested(CloseReason, Option<Box<Desk>>),
     Ended(LegOutcome),
 }
 

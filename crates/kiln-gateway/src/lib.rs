@@ -8,6 +8,7 @@
 mod admission;
 mod call;
 mod carrier_silence;
+mod desk;
 mod driver;
 #[cfg(test)]
 mod fuzz;
@@ -36,6 +37,7 @@ mod waiting_moves;
 use kiln_net::Node;
 use kiln_protocol::Audio;
 
+pub use desk::{build_target_uri, parse_transfer_target};
 pub use overflow::{
     CallbackSettings, OverflowPolicy, OverflowSettings, OverflowSetup, Prompt, PromptSettings,
 };
@@ -45,6 +47,7 @@ pub use twilio::signature::sign_request;
 /// The sans-IO gateway and the types that its driver exchanges with it.
 pub mod core {
     pub use crate::carrier_silence::CARRIER_PROBE_TIMEOUT;
+    pub use crate::desk::Desk;
     pub use crate::gateway::Gateway;
     pub use crate::leg::{
         CallSource, Command, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, Ownership,

@@ -23,10 +23,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::callbacks::{Callbacks, OutboundCall};
 pub(crate) use self::capacity::SharedCapacity;
 use self::queue::{Turn, WaitingQueue};
-pub(crate) use self::settings::parse_phone_number;
 pub use self::settings::{
     CallbackSettings, OverflowPolicy, OverflowSettings, Prompt, PromptSettings,
 };
+pub(crate) use self::settings::{is_sip_uri, parse_phone_number};
 use crate::leg::{CallSource, MediaLink};
 
 /// The key that accepts the offer of a callback, and the callback itself.
@@ -138,11 +138,7 @@ impl Overflow {
 
     /// Returns the redirect's target as a URI.
     pub fn build_redirect_uri(&self) -> Option<String> {
-        let target = self.get_redirect_target()?;
-        Some(
-            parse_phone_number(target)
-                .map_or_else(|| target.to_owned(), |number| format!("tel:{number}")),
-        )
+        self.get_redirect_target().map(crate::build_target_uri)
     }
 
     pub fn get_max_wait(&self) -> Duration {

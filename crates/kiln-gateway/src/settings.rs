@@ -282,7 +282,11 @@ impl Settings {
                     .chars()
                     .all(|character| character.is_ascii_digit() || "+-(). ".contains(character));
             ensure!(
-                is_number || (target.starts_with("sip:") && !target.contains(' ')),
+                is_number
+                    || (["sip:", "sips:"]
+                        .iter()
+                        .any(|scheme| target.starts_with(scheme))
+                        && !target.contains(' ')),
                 "gateway.twilio.transfer_to is {target:?}: expected a phone number or a sip URI"
             );
         }

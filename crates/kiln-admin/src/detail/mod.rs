@@ -51,6 +51,50 @@ pub struct CallDetail {
     pub records: Vec<Record>,
 }
 
+impl CallDetail {
+    /// `records` are the decoded records of `log`.
+    pub(crate) fn new(
+        log: &CallLog,
+        records: Vec<Record>,
+        actions: Vec<ActionDetail>,
+        frames: Option<&[CallerFrame]>,
+        damaged_objects: Vec<String>,
+    ) -> Self {
+        let playback =
+            frames.map_or_else(|| Playback::estimate_from_records(&records), Playback::new);
+        let state = match log.erased_unix_ms {
+            Some(_) => CallState::Erased,
+            None if log.is_archived => CallState::Archived,
+            None => CallState::Live,
+        };
+        Self {
+            listing: CallListing::new(
+                log.call_id,
+                state,
+                log.length.frame_count,
+                CallSummary {
+                    has_parked_action: actions
+                        .iter()
+                        .any(|action| action.state == ActionState::Parked),
+                    ..CallSummary::from_records(&log.records)
+                },
+            ),
+            has_recording: frames.is_some(),
+            transcript: transcript::build_transcript(&records, &playback),
+            replies: replies::list_replies(&records, &playback),
+            attempts: list_attempts(&records),
+            events: timeline::list_events(&records),
+            actions,
+            damaged_objects,
+            records: (records.into_iter())
+                .filter(|record| {
+                    !matches!(record.kind, Some(Kind::LateFrames(_) | Kind::LatePacket(_)))
+                })
+                .collect(),
+        }
+    }
+}
+
 impl Admin {
     /// Reads one call, live or archived.
     pub fn read_call(&self, call_id: CallId) -> Result<CallDetail, Error> {
@@ -75,38 +119,13 @@ impl Admin {
         let actions =
             Error::collect_damage(self.read_actions(call_id, &records), &mut damaged_objects)?;
         let actions = actions.unwrap_or_else(|| list_actions(call_id, &records));
-        let playback =
-            frames.map_or_else(|| Playback::estimate_from_records(&records), Playback::new);
-        let state = match log.erased_unix_ms {
-            Some(_) => CallState::Erased,
-            None if log.is_archived => CallState::Archived,
-            None => CallState::Live,
-        };
-        Ok(CallDetail {
-            listing: CallListing::new(
-                call_id,
-                state,
-                log.length.frame_count,
-                CallSummary {
-                    has_parked_action: actions
-                        .iter()
-                        .any(|action| action.state == ActionState::Parked),
-                    ..CallSummary::from_records(&log.records)
-                },
-            ),
-            has_recording: frames.is_some(),
-            transcript: transcript::build_transcript(&records, &playback),
-            replies: replies::list_replies(&records, &playback),
-            attempts: list_attempts(&records),
-            events: timeline::list_events(&records),
+        Ok(CallDetail::new(
+            log,
+            records,
             actions,
+            frames,
             damaged_objects,
-            records: (records.into_iter())
-                .filter(|record| {
-                    !matches!(record.kind, Some(Kind::LateFrames(_) | Kind::LatePacket(_)))
-                })
-                .collect(),
-        })
+        ))
     }
 
     /// Returns every logged frame of a call. Those of a damaged pack are flagged as lost.

@@ -2,7 +2,7 @@
 
 use kiln_protocol::Epoch;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{AttemptTiming, Record};
+use kiln_protocol::record::{AttemptTiming, Record, TransferFailureCause};
 use serde::Serialize;
 
 use super::{format_enum_name, to_milliseconds};
@@ -46,7 +46,7 @@ pub struct StageSpan {
 pub struct CallEvent {
     /// When it happened.
     pub at_ms: u64,
-    /// `takeover`, `new_leg`, `gap`, `late_speech`, `platform_failed`, `transfer_failed` or `closed`.
+    /// `takeover`, `new_leg`, `gap`, `late_speech`, `platform_failed`, `transfer`, `transfer_failed` or `closed`.
     pub kind: &'static str,
     /// A description for display.
     pub description: String,
@@ -126,6 +126,13 @@ fn list_stage_spans(timing: AttemptTiming, end_frame: u32) -> Vec<StageSpan> {
     .collect()
 }
 
+fn describe_failure(cause: TransferFailureCause) -> &'static str {
+    match cause {
+        TransferFailureCause::Busy => "the desk or the carrier refused the transfer",
+        TransferFailureCause::NoAnswer => "the desk did not answer",
+    }
+}
+
 pub(super) fn list_events(records: &[Record]) -> Vec<CallEvent> {
     let build_event = |record: &Record| {
         let mut frame_index = record.frame_count;
@@ -173,9 +180,22 @@ pub(super) fn list_events(records: &[Record]) -> Vec<CallEvent> {
                 "platform_failed",
                 format!("Kiln could not continue: {}", failure.cause),
             ),
-            Kind::TransferFailed(_) => (
+            Kind::TransferStarted(started) => {
+                let prefix = started
+                    .previous_failure
+                    .map(|_| format!("{}; ", describe_failure(started.previous_failure())));
+                (
+                    "transfer",
+                    format!(
+                        "{}transferring to the desk `{}`",
+                        prefix.unwrap_or_default(),
+                        started.desk
+                    ),
+                )
+            }
+            Kind::TransferFailed(failed) => (
                 "transfer_failed",
-                "the carrier refused a transfer".to_owned(),
+                describe_failure(failed.cause()).to_owned(),
             ),
             Kind::CallClosed(closed) => (
                 "closed",

@@ -6,24 +6,18 @@ use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::{Action, Ending, StepInput, Trigger};
 use kiln_protocol::node::Stage;
 use kiln_protocol::record::{
-    CallClosed, CloseReason, EpochCause, LineClosed, PlatformFailed, TransferFailed, record::Kind,
+    CallClosed, CloseReason, EpochCause, LineClosed, PlatformFailed, record::Kind,
 };
 
 use super::{Call, Client};
 use crate::due_prompt::DuePrompt;
 use crate::timing::to_duration;
-use crate::{Context, Output, PromptKind, RequestId};
+use crate::{Context, PromptKind, RequestId};
 
 /// How long the apology before a failure transfer may take.
 const APOLOGY_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long the client may take to report a hang-up.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(90);
-/// The same for the result of a transfer. The SIP gateway waits 32 s for its progress, and then
-/// lets it ring for 180 s.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(240);
-/// How long the result of a ringing transfer may take without a client. Twilio rings for up to 25 s,
-/// and reports a success only when the transferred call ends.
-const RINGING_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long the caller may keep the call on hold.
 const CARRIER_HOLD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// After this many consecutive farewells that were talked over, words over the next one end the call at once.
@@ -57,7 +51,7 @@ impl Phase {
         }
     }
 
-    fn is_failure_transfer(self) -> bool {
+    pub fn is_failure_transfer(self) -> bool {
         matches!(
             self,
             Self::Apologizing { .. }
@@ -93,30 +87,6 @@ impl Call {
         self.wakeup.wake_at(deadline);
     }
 
-    /// Handles the client's report that a transfer failed and the caller is still on the line.
-    pub fn handle_transfer_failure(&mut self, context: &mut Context) {
-        // A new owner may get the report of a transfer that the previous owner asked for.
-        let is_expected = match self.phase {
-            Phase::Ending { .. } | Phase::Apologizing { .. } => true,
-            Phase::Talking => self.history.ending == Ending::Transfer,
-            _ => false,
-        };
-        if self.phase.is_failure_transfer()
-            && std::mem::replace(&mut self.has_continued_after_failure, true)
-        {
-            // The cause persists, so the client apologizes and hangs up.
-            self.handle_close(CloseReason::PlatformFailure, context);
-        } else if is_expected {
-            self.append_record(Kind::TransferFailed(TransferFailed {}), context);
-            // The wait for the next stream starts now.
-            self.last_frame_at = context.now;
-            if let Client::Suspended { since } = &mut self.client {
-                *since = context.now;
-            }
-            self.wakeup.wake_at_frame(0);
-        }
-    }
-
     /// Handles the stop of the owner's stream, which is a hang-up unless another stream follows.
     pub fn handle_stream_stop(&mut self, context: &mut Context) {
         if !self.has_stream_stopped && !self.phase.is_line_closed() {
@@ -142,8 +112,11 @@ impl Call {
             || self.due_prompt.get_started_kind() == Some(PromptKind::Transfer)
     }
 
-    /// Continues the ending that a prompt of an earlier owner began to announce.
+    /// Continues the transfer that an earlier owner started, or the ending that its prompt began to announce.
     pub(super) fn restore_ending(&mut self, context: &Context) {
+        if let (Phase::Talking, Some(attempt)) = (self.phase, self.transfers.attempts.last()) {
+            self.enter_transfer(attempt.reason(), context);
+        }
         match self.due_prompt.get_started_kind() {
             _ if self.phase != Phase::Talking => {}
             Some(PromptKind::Transfer) => {
@@ -199,7 +172,10 @@ impl Call {
                 Some(PromptKind::Transfer) => CloseReason::PlatformFailure,
                 _ => CloseReason::Transferred,
             };
-            (resume_timeout.max(RINGING_TIMEOUT), reason)
+            (
+                resume_timeout.max(self.compute_ringing_timeout(context)),
+                reason,
+            )
         } else if self.has_stream_stopped {
             (resume_timeout, CloseReason::CallerHungUp)
         } else {
@@ -336,14 +312,13 @@ impl Call {
     }
 
     fn request_end(&mut self, reason: CloseReason, context: &mut Context) {
-        let timeout_at = context.now
-            + match reason {
-                CloseReason::AgentHungUp => HANG_UP_TIMEOUT,
-                _ => TRANSFER_TIMEOUT,
-            };
+        if reason != CloseReason::AgentHungUp {
+            return self.start_transfer(reason, context);
+        }
+        let timeout_at = context.now + HANG_UP_TIMEOUT;
         self.phase = Phase::Ending { reason, timeout_at };
         self.wakeup.wake_at(timeout_at);
-        context.outputs.push(Output::EndCall(reason));
+        self.send_end_request(context);
     }
 
     /// Returns whether the caller is waiting to hear the result of an action.

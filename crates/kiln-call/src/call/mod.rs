@@ -18,6 +18,7 @@ mod snapshot;
 mod speech;
 mod streaming;
 mod takeover;
+mod transfer;
 mod turn;
 
 use std::time::Duration;
@@ -34,6 +35,7 @@ use self::ending::Phase;
 use self::silence::Silence;
 pub use self::snapshot::{SNAPSHOT_FORMAT, SnapshotError, Snapshotter};
 pub use self::takeover::RestoredLog;
+use self::transfer::Announcement;
 use self::turn::Wait;
 use crate::actions::{Actions, StartTime};
 use crate::commit::{Durable, DurableStep};
@@ -47,6 +49,7 @@ use crate::recognizer::Recognizer;
 use crate::repeat_request::RepeatRequests;
 use crate::request::Requester;
 use crate::timing::{Backoff, Wakeup, to_duration};
+use crate::transfers::Transfers;
 use crate::{Context, Output, PromptKind, Receipt, RequestId};
 
 /// One call under one owner term.
@@ -92,6 +95,8 @@ pub struct Call {
     late_speech: LateSpeech,
     repeat_requests: RepeatRequests,
     due_prompt: DuePrompt,
+    transfers: Transfers,
+    announcement: Announcement,
     /// The owner's stream has stopped, and no other has followed.
     has_stream_stopped: bool,
     /// A transfer after a platform failure has failed in this term.
@@ -156,6 +161,8 @@ impl Call {
             late_speech: LateSpeech::default(),
             repeat_requests: RepeatRequests::default(),
             due_prompt: DuePrompt::default(),
+            transfers: Transfers::default(),
+            announcement: Announcement::default(),
             has_stream_stopped: false,
             has_continued_after_failure: false,
             pending_prompt: None,
@@ -295,6 +302,7 @@ impl Call {
             }
             Durable::Hold(id) => self.consents.handle_durable_hold(id),
             Durable::Release(_) => {}
+            Durable::Transfer(attempt) => self.transfers.last_durable_attempt = attempt,
             Durable::LineClosed(reason) => context.outputs.push(Output::LineClosed(reason)),
             Durable::CallClosed(reason) => context.outputs.push(Output::Closed(reason)),
         }
@@ -331,6 +339,7 @@ impl Call {
                 self.append_record(Kind::LateTranscript(late), context);
             }
             self.detect_lost_client(context);
+            self.advance_announcement(context);
             self.advance_actions(context);
             if !self.is_raise_pending() {
                 self.advance_consents(context);
@@ -443,6 +452,7 @@ impl Call {
                 _ => {}
             }
             self.phase.apply_record(kind);
+            self.transfers.apply_record(kind);
             self.playout.recent_segments.apply_record(kind);
         }
     }

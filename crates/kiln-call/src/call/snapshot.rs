@@ -29,6 +29,7 @@ macro_rules! map_snapshot_fields {
             $visit!($call.durable_step),
             $visit!($call.repeat_requests),
             $visit!($call.due_prompt),
+            $visit!($call.transfers),
             $visit!($call.playout.recent_segments),
             $visit!($call.has_stream_stopped),
         )

@@ -11,7 +11,7 @@ use crate::actions::StartTime;
 use crate::late_speech::LateSpeech;
 use crate::line::Line;
 use crate::timing::{to_duration, to_frame_count};
-use crate::{Context, Output, PromptKind, Receipt};
+use crate::{Context, PromptKind, Receipt};
 
 /// An interrupted reply has this long to continue under the new owner before a filler plays, unless `tts` is full.
 const REPLY_RESTART_MS: u32 = 400;
@@ -217,9 +217,7 @@ impl Call {
         self.silence.counted_from =
             context.now + to_duration(restart_ms) - self.silence.get_filler_delay(context);
         self.playout.rewind(0, context);
-        if let Phase::Ending { reason, .. } = self.phase {
-            context.outputs.push(Output::EndCall(reason));
-        }
+        self.send_end_request(context);
         let has_open_turn = self.requester.turn > self.history.last_step.turn;
         if !has_open_turn
             && self.playout.clips.is_empty()

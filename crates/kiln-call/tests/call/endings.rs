@@ -108,7 +108,7 @@ fn failed_transfer_is_announced_and_the_call_continues() {
         session
             .host
             .call
-            .handle_transfer_failure(&mut session.host.context);
+            .handle_transfer_failure(Default::default(), &mut session.host.context);
         assert_eq!(
             session.listen_to_reply(),
             get_prompt_text(PromptKind::TransferFailed)
@@ -183,7 +183,8 @@ fn start_after_failed_transfer() -> Session {
     (session.host).append_media_record(Kind::LegStarted(Default::default()));
     session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 5_000);
     let host = &mut session.host;
-    host.call.handle_transfer_failure(&mut host.context);
+    host.call
+        .handle_transfer_failure(Default::default(), &mut host.context);
     session
 }
 
@@ -214,7 +215,8 @@ fn takeover_while_a_transfer_rings_does_not_repeat_its_announcement() {
     session.host.take_over(true, false);
     session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 2_000);
     let host = &mut session.host;
-    host.call.handle_transfer_failure(&mut host.context);
+    host.call
+        .handle_transfer_failure(Default::default(), &mut host.context);
     assert_eq!(
         session.listen_to_reply(),
         get_prompt_text(PromptKind::TransferFailed)

@@ -3,6 +3,7 @@
 mod agent_plans;
 mod barge_in;
 mod consent;
+mod desks;
 mod endings;
 mod host;
 mod languages;

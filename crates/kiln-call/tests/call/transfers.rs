@@ -42,7 +42,8 @@ fn speech_while_a_transfer_rings_is_transcribed() {
         "the word has no transcript"
     );
     let host = &mut session.host;
-    host.call.handle_transfer_failure(&mut host.context);
+    host.call
+        .handle_transfer_failure(Default::default(), &mut host.context);
     session.listen_to_reply();
     assert_eq!(session.list_turns().len(), 1);
     session.take_turn("hello");
@@ -69,7 +70,9 @@ fn call_continues_once_after_a_failed_transfer_for_a_platform_failure() {
                 true => host
                     .call
                     .handle_close(CloseReason::Transferred, &mut host.context),
-                false => host.call.handle_transfer_failure(&mut host.context),
+                false => host
+                    .call
+                    .handle_transfer_failure(Default::default(), &mut host.context),
             }
             assert_eq!(host.call.is_line_closed(), request_count == 2);
         }

@@ -181,7 +181,8 @@ impl<Id: Copy + Eq> Client<Id> {
                 self.push_event(ClientEvent::AudioCancelled { call: handle });
             }
             (Kind::RequestBacklog(_), _) => self.send_backlog(now, handle),
-            (Kind::EndCall(end_call), state) if !call.has_answered_end_request() => {
+            (Kind::EndCall(end_call), state) if !call.has_answered_end_request(end_call) => {
+                call.transfer.clone_from(&end_call.transfer);
                 if let State::Attached(route) = state
                     && end_call.may_move()
                     && call.owner_number.is_some()

@@ -189,10 +189,12 @@ impl Controller {
             Output::SetFence(request) => self.send_control(index, Control::SetFence(request)),
             Output::Promote(id) => self.scheduler.promote_request(index, id.0.into(), now),
             Output::Abort(id) => self.scheduler.cancel_request(index, id.0.into(), now),
-            Output::EndCall(reason) => self.send_control(
+            Output::AnnounceTransfer(attempt) => self.announce_transfer(index, attempt),
+            Output::EndCall(reason, transfer) => self.send_control(
                 index,
                 Control::EndCall(EndCall {
                     reason: reason.into(),
+                    transfer,
                     ..Default::default()
                 }),
             ),

@@ -257,8 +257,10 @@ impl Controller {
                     call.handle_rewind(rewind.epoch, rewind.next_index, context)
                 });
             }
-            (Kind::TransferFailed(_), Some(index)) => {
-                _ = self.drive_call(index, Call::handle_transfer_failure)
+            (Kind::TransferFailed(failure), Some(index)) => {
+                _ = self.drive_call(index, |call, context| {
+                    call.handle_transfer_failure(failure, context)
+                })
             }
             (Kind::LatePacket(packet), Some(index)) => {
                 check_length(

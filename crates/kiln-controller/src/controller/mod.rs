@@ -10,6 +10,7 @@ mod sources;
 mod status;
 mod table;
 mod takeover;
+mod transfers;
 mod waiting_moves;
 
 use std::collections::VecDeque;
@@ -30,6 +31,7 @@ use self::ingest::FrameGroups;
 use self::status::Metrics;
 use self::table::CallTable;
 use self::takeover::AdoptedLog;
+pub use self::transfers::TransferId;
 use crate::Settings;
 use crate::admission::Admission;
 use crate::agents::Agents;
@@ -70,6 +72,7 @@ pub struct Controller {
     restoration_backlog_end: Timestamp,
     /// Indexes of the calls whose snapshot may be due.
     snapshot_queue: Vec<usize>,
+    unannounced_transfers: Vec<TransferId>,
     snapshot_size_ratio: f64,
     pending_hang_ups: Vec<hang_ups::PendingHangUp>,
     drain: Option<Drain>,
@@ -118,6 +121,7 @@ impl Controller {
             restoration_queue: VecDeque::new(),
             restoration_backlog_end: now,
             snapshot_queue: Vec::new(),
+            unannounced_transfers: Vec::new(),
             snapshot_size_ratio: settings.process.snapshot_size_ratio,
             pending_hang_ups: Vec::new(),
             drain: None,

@@ -191,13 +191,15 @@ impl Controller {
         self.suspend_playout(index, Some(route))?;
         self.drive_call(index, |call, context| call.shed(cause, context))?;
         let end_call = EndCall {
+            transfer: None,
             reason: CloseReason::PlatformFailure.into(),
             is_shed: Some(true),
             may_move: Some(may_move),
         };
         // A copy of the audio would otherwise feed the log in the owner's place.
         for route in self.calls[index].paths.iter_routes() {
-            self.clients.send_control(route, Control::EndCall(end_call));
+            self.clients
+                .send_control(route, Control::EndCall(end_call.clone()));
         }
         Ok(())
     }

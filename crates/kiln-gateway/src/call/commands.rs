@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::TransferFailed;
 
 use super::{Call, Context, Phase, Role};
 use crate::leg::{Command, LegOutcome};
@@ -29,7 +30,7 @@ impl Call {
                 self.finish(LegOutcome::Completed)
             }
             Command::StartTransfer => self.start_transfer(now, context),
-            Command::FailTransfer => self.fail_transfer(now, context),
+            Command::FailTransfer(failure) => self.fail_transfer(now, context, failure),
             Command::Close(reason) => self.close(now, context, reason),
             Command::Redirect => self.redirect_stream(now),
             Command::EndSource => self.end_source(now, context),
@@ -60,7 +61,7 @@ impl Call {
         self.update_hold(now, context);
     }
 
-    fn fail_transfer(&mut self, now: Timestamp, context: &mut Context) {
+    fn fail_transfer(&mut self, now: Timestamp, context: &mut Context, failure: TransferFailed) {
         self.is_ringing_transfer_target = false;
         self.update_hold(now, context);
         if self.is_open() {
@@ -68,7 +69,7 @@ impl Call {
             context
                 .driver
                 .client
-                .report_transfer_failure(now, self.handle);
+                .send_transfer_failure(now, self.handle, failure);
         }
     }
 }

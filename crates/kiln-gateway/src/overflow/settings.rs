@@ -256,7 +256,7 @@ pub(crate) fn parse_phone_number(text: &str) -> Option<String> {
     .then_some(number)
 }
 
-fn is_sip_uri(text: &str) -> bool {
+pub(crate) fn is_sip_uri(text: &str) -> bool {
     (text.starts_with("sip:") || text.starts_with("sips:"))
         && text
             .bytes()

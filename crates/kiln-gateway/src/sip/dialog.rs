@@ -140,6 +140,10 @@ impl Dialog {
             .collect()
     }
 
+    pub fn get_next_sequence(&self) -> u32 {
+        self.local_sequence + 1
+    }
+
     /// Builds the ACK of the INVITE with `sequence`, without `Via`.
     pub fn build_ack(&self, sequence: u32) -> Request {
         Self {

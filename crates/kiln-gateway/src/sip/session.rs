@@ -61,6 +61,9 @@ pub(crate) struct SessionState {
     /// The carrier has accepted a REFER and has not reported its outcome.
     #[serde(default)]
     has_pending_refer: bool,
+    /// A transfer has timed out, and the REFERs below this CSeq may still report their outcomes.
+    #[serde(default)]
+    first_live_refer: u32,
     /// The carrier sends RTP during silence too.
     #[serde(default)]
     is_source_continuous: bool,
@@ -85,6 +88,7 @@ impl SessionState {
             protocol,
             timer: None,
             has_pending_refer: false,
+            first_live_refer: 0,
             is_source_continuous: false,
             sends_all_silence: false,
             confirmed_source: None,
@@ -150,6 +154,8 @@ struct Session {
     /// Present until the ACK of the call's answer.
     pending_invite: Option<PendingInvite>,
     phase: Phase,
+    /// The desk of `Phase::Transferring`.
+    desk: Option<Box<crate::desk::Desk>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -225,6 +231,7 @@ impl Session {
             expires_at: None,
             pending_invite: None,
             phase: Phase::Active,
+            desk: None,
         }
     }
 
@@ -264,7 +271,7 @@ impl Session {
                 self.press_keys(keys).await;
             }
             Wakeup::ReinviteDue => self.send_reinvite().await,
-            Wakeup::TransferExpired => self.finish_transfer(false).await,
+            Wakeup::TransferExpired => self.handle_transfer_timeout().await,
             Wakeup::ReferDue => self.repeat_refer(),
             Wakeup::SessionExpired => {
                 (self.expires_at, self.pending_move) = (None, None);
@@ -368,7 +375,7 @@ impl Session {
 
     async fn handle_leg_event(&mut self, event: LegEvent) {
         match event {
-            LegEvent::TransferRequested(reason) => self.start_transfer(reason).await,
+            LegEvent::TransferRequested(reason, desk) => self.start_transfer(reason, desk).await,
             LegEvent::Ended(_) if self.role == Role::Copy => self.send_bye(false),
             LegEvent::Ended(LegOutcome::Moved) => {
                 self.server.record_moved_dialog(&self.state.dialog.key);

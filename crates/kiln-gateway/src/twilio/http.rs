@@ -185,7 +185,9 @@ impl Server {
             ["", "twilio", "voice"] => (None, false),
             ["", "twilio", name, call_id, token] => {
                 let credentials = twiml::parse_webhook_credentials(call_id, token, &call_sid);
-                let reconnection = twiml::Attempt::parse(name).zip(credentials);
+                let reconnection = twiml::Attempt::parse(name)
+                    .map(|attempt| attempt.with_dial_status(form.get_field("DialCallStatus")))
+                    .zip(credentials);
                 (
                     Some(reconnection.ok_or(StatusCode::NOT_FOUND)?),
                     token.starts_with(twiml::MASK_PREFIX),

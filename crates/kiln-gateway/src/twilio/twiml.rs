@@ -6,6 +6,8 @@ use aws_lc_rs::hmac;
 use base64_simd::URL_SAFE_NO_PAD;
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
+use kiln_protocol::ingest::TransferFailed;
+use kiln_protocol::record::TransferFailureCause;
 
 use super::urls::PublicUrls;
 use crate::APOLOGY_TEXT;
@@ -21,7 +23,7 @@ const DIAL_ACTION: &str = "transferred";
 const AFTER_DIAL_PREFIX: &str = "returned-";
 /// Starts a masked token, which base64 never does.
 pub(super) const MASK_PREFIX: &str = "m.";
-/// How long Twilio rings a transfer target.
+/// How long Twilio rings `transfer_to`.
 pub(super) const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) const REJECT: &str = r#"<Response><Reject reason="busy"/></Response>"#;
@@ -83,14 +85,22 @@ fn build_stream(url: &str, attributes: &str, parameters: &[(&str, String)]) -> S
 /// What the name of a webhook says about the attempt to reconnect a call.
 #[derive(Clone, Copy)]
 pub(super) struct Attempt {
-    /// A dial has ended, and the log may not have its outcome.
-    pub follows_dial: bool,
+    /// A dial has ended with this failure, if any, and the log may not have that.
+    pub dial_failure: Option<TransferFailed>,
     /// The immediate redirects so far, plus the seconds that the later ones have waited.
     wait_count: u32,
 }
 
 impl Attempt {
+    /// A name that follows the dial of a desk starts with `ATTEMPT.CAUSE.`, as in `2.0.transferred`.
     pub fn parse(name: &str) -> Option<Self> {
+        let (failure, name) = match name.split('.').collect::<Vec<_>>()[..] {
+            [attempt, cause, name] => {
+                let (attempt, cause) = (Some(attempt.parse().ok()?), Some(cause.parse().ok()?));
+                (TransferFailed { attempt, cause }, name)
+            }
+            _ => (TransferFailed::default(), name),
+        };
         let (follows_dial, name) = match name.strip_prefix(AFTER_DIAL_PREFIX) {
             Some(name) => (true, name),
             None => (name == DIAL_ACTION, name),
@@ -100,9 +110,17 @@ impl Attempt {
             _ => name.strip_prefix("wait")?.parse().ok()?,
         };
         Some(Self {
-            follows_dial,
+            dial_failure: follows_dial.then_some(failure),
             wait_count,
         })
+    }
+
+    /// Applies `DialCallStatus`, which only the first webhook after a dial has.
+    pub fn with_dial_status(mut self, status: Option<&str>) -> Self {
+        if let (Some(failure), Some("no-answer")) = (&mut self.dial_failure, status) {
+            failure.set_cause(TransferFailureCause::NoAnswer);
+        }
+        self
     }
 
     /// Returns whether [`build_wait`] passes the redirect on without a pause.
@@ -112,13 +130,15 @@ impl Attempt {
 
     /// Returns the name of the webhook for the next attempt.
     fn build_next_name(self, wait_count: u32) -> String {
-        let prefix = if self.follows_dial {
-            AFTER_DIAL_PREFIX
-        } else {
-            ""
-        };
-        format!("{prefix}wait{wait_count}")
+        let prefix = (self.dial_failure).map(|failure| format_failure(failure) + AFTER_DIAL_PREFIX);
+        format!("{}wait{wait_count}", prefix.unwrap_or_default())
     }
+}
+
+/// Returns the start of a webhook's name. It is empty for `transfer_to`, which earlier releases dial too.
+fn format_failure(failure: TransferFailed) -> String {
+    let cause = failure.cause.unwrap_or_default();
+    (failure.attempt).map_or_else(String::new, |attempt| format!("{attempt}.{cause}."))
 }
 
 /// Tries again after `wait_duration` without a controller, or finally apologizes.
@@ -168,12 +188,22 @@ pub(super) fn build_final_dial(number: &str, call_id: Option<CallId>) -> String 
     format!("<Dial>{}</Dial>", build_dial_noun(number, call_id))
 }
 
-/// Dials `number`, and reports the outcome to a path that names the call's record.
-pub(super) fn build_dial(urls: &PublicUrls, number: &str, credentials: &CallCredentials) -> String {
+/// Dials `number` for `timeout`, and reports the outcome to a path that names the call's record and `attempt`.
+pub(super) fn build_dial(
+    urls: &PublicUrls,
+    number: &str,
+    timeout: Duration,
+    attempt: Option<u32>,
+    credentials: &CallCredentials,
+) -> String {
+    let name = format_failure(TransferFailed {
+        attempt,
+        cause: None,
+    }) + DIAL_ACTION;
     format!(
         r#"<Response><Dial timeout="{}" action="{}">{}</Dial></Response>"#,
-        DIAL_TIMEOUT.as_secs(),
-        build_action(urls, DIAL_ACTION, credentials),
+        timeout.as_secs(),
+        build_action(urls, &name, credentials),
         build_dial_noun(number, Some(credentials.call_id))
     )
 }

@@ -168,8 +168,8 @@ impl Webhooks {
             leg.send_command(Command::Close(reason)).await;
             return twiml::HANG_UP.to_owned();
         }
-        if attempt.follows_dial {
-            leg.send_command(Command::FailTransfer).await;
+        if let Some(failure) = attempt.dial_failure {
+            leg.send_command(Command::FailTransfer(failure)).await;
             let call_sid = form.get_call_sid();
             leg.save_state(&CarrierState::TwilioStream { call_sid })
                 .await;
@@ -186,14 +186,21 @@ impl Webhooks {
                 );
             }
         };
-        match (state, &self.failover.transfer_to) {
-            (Ok(Some(CarrierState::TwilioTransfer(reason))), Some(number))
-                if !attempt.follows_dial =>
-            {
+        let dial = match &state {
+            _ if attempt.dial_failure.is_some() => None,
+            Ok(Some(CarrierState::TwilioTransfer(reason))) => (self.failover.transfer_to.as_ref())
+                .map(|target| (*reason, target, twiml::DIAL_TIMEOUT, None)),
+            Ok(Some(CarrierState::TwilioDeskTransfer(reason, desk))) => {
+                Some((*reason, &desk.target, desk.ring_timeout, Some(desk.attempt)))
+            }
+            _ => None,
+        };
+        match (&state, dial) {
+            (Ok(Some(state)), Some((reason, target, ring_timeout, desk_attempt))) => {
                 // Without a quorum, the caller is better served by the dial than by a wait.
-                _ = timeout_at(deadline, log_dial_start(&mut leg, reason)).await;
-                tokio::spawn(hold_during_dial(leg, reason));
-                twiml::build_dial(urls, number, &credentials)
+                _ = timeout_at(deadline, log_dial_start(&mut leg, state)).await;
+                tokio::spawn(hold_during_dial(leg, reason, ring_timeout));
+                twiml::build_dial(urls, target, ring_timeout, desk_attempt, &credentials)
             }
             (Ok(_), _) => {
                 let registration = (self.failover.call_sids)
@@ -202,7 +209,7 @@ impl Webhooks {
             }
             (Err(LegOutcome::Failed), _) => self.failover.build_apology(urls, credentials.call_id),
             // The call has closed as transferred, but the caller is still waiting.
-            (Err(_), _) if attempt.follows_dial => twiml::build_apology(""),
+            (Err(_), _) if attempt.dial_failure.is_some() => twiml::build_apology(""),
             (Err(_), _) => twiml::HANG_UP.to_owned(),
         }
     }
@@ -330,13 +337,17 @@ impl Webhooks {
         let mut is_transferring = false;
         loop {
             match leg.next_event().await {
-                LegEvent::TransferRequested(_) if self.failover.transfer_to.is_none() => {
-                    leg.send_command(Command::FailTransfer).await
+                LegEvent::TransferRequested(_, None) if self.failover.transfer_to.is_none() => {
+                    leg.send_command(Command::FailTransfer(Default::default()))
+                        .await
                 }
                 // Any gateway may get the redirect, so the decision to dial goes through the log.
-                LegEvent::TransferRequested(reason) => {
+                LegEvent::TransferRequested(reason, desk) => {
                     is_transferring = true;
-                    leg.save_state(&CarrierState::TwilioTransfer(reason)).await;
+                    let state = desk.map_or(CarrierState::TwilioTransfer(reason), |desk| {
+                        CarrierState::TwilioDeskTransfer(reason, desk)
+                    });
+                    leg.save_state(&state).await;
                 }
                 LegEvent::StateSaved | LegEvent::ContinuityChanged(_) if is_transferring => {
                     leg.send_command(Command::Redirect).await
@@ -388,9 +399,9 @@ fn parse_caller(from: Option<&str>, to: Option<&str>) -> Option<Caller> {
 
 /// Puts the call on hold, and waits until a frame of the hold is durable. From then on, the controller
 /// waits for the dial's outcome even if this gateway fails.
-async fn log_dial_start(leg: &mut Leg, reason: CloseReason) {
+async fn log_dial_start(leg: &mut Leg, state: &CarrierState) {
     leg.send_command(Command::StartTransfer).await;
-    leg.save_state(&CarrierState::TwilioTransfer(reason)).await;
+    leg.save_state(state).await;
     while !matches!(
         leg.next_event().await,
         LegEvent::StateSaved | LegEvent::Ended(_)
@@ -399,8 +410,8 @@ async fn log_dial_start(leg: &mut Leg, reason: CloseReason) {
 
 /// Keeps the call open while Twilio rings the target. Twilio reports a success only when the
 /// transferred call ends, so a dial with no failure by its timeout counts as a success.
-async fn hold_during_dial(mut leg: Leg, reason: CloseReason) {
-    if (timeout(twiml::DIAL_TIMEOUT + DIAL_MARGIN, leg.wait_until_ended()).await).is_err() {
+async fn hold_during_dial(mut leg: Leg, reason: CloseReason, ring_timeout: Duration) {
+    if (timeout(ring_timeout + DIAL_MARGIN, leg.wait_until_ended()).await).is_err() {
         leg.send_command(Command::Close(reason)).await;
     }
 }

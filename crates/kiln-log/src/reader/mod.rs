@@ -165,7 +165,7 @@ impl LogReader {
     }
 
     /// Finds the best log of a quorum, and gets its entries from one replica, whose disk may hold them.
-    fn read_live_call(&self, call_id: CallId) -> Result<Option<CallLog>, ReadError> {
+    pub fn read_live_call(&self, call_id: CallId) -> Result<Option<CallLog>, ReadError> {
         let group = call_id.log_group();
         let build_fetch = |version| {
             Body::Fetch(Fetch {

@@ -14,6 +14,7 @@ fn load_settings(context: &NodeContext) -> Result<Settings> {
     let section = &config.settings.controller;
     let mut settings: Settings = config.parse_section("controller", section)?;
     settings.agent_routes = config.settings.build_agent_routes()?;
+    settings.call.desks = super::desks::load_desks(config)?;
     let share = context.compute_share();
     settings.admission.controller_count = share.peer_count;
     if section
@@ -41,5 +42,8 @@ pub(crate) fn run(context: &NodeContext, prompts: kiln_agent::Prompts) -> Result
         Ok(sender.send(load_settings(context)?.admission)?)
     })?;
     super::executor::spawn_executor(context)?;
-    Ok(kiln_controller::run(settings, &reloads, node, &prompts)?)
+    let webhook = super::desks::open_transfer_webhook(&context.config)?;
+    Ok(kiln_controller::run(
+        settings, &reloads, webhook, node, &prompts,
+    )?)
 }

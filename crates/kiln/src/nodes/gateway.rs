@@ -159,6 +159,7 @@ fn load_settings(context: &NodeContext) -> Result<Settings> {
     let config = &context.config;
     let mut settings: Settings = config.parse_section("gateway", &config.settings.gateway)?;
     settings.sip.public_ip = context.spec.public_ip.or(settings.sip.public_ip);
+    super::desks::apply_default_desk(config, &mut settings)?;
     for path in settings.list_paths() {
         *path = config.resolve_path(path);
     }

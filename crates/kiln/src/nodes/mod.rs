@@ -4,6 +4,7 @@ pub(crate) mod agents;
 pub(crate) mod claims_server;
 pub(crate) mod console;
 pub(crate) mod controller;
+mod desks;
 mod executor;
 pub(crate) mod gateway;
 pub(crate) mod log;
@@ -167,6 +168,7 @@ pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
     console::load_settings(config)?;
     console::check_placeholder_tokens(config)?;
     agents::check_settings(config)?;
+    desks::load_desks(config)?;
     speech::load_settings(config)?;
     let mut nodes = config.topology.list_nodes();
     nodes.dedup_by_key(|node| node.kind);

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::ingest::TransferFailed;
+use kiln_protocol::record::{CloseReason, TransferFailureCause};
 use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Method, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
 use super::{OWNERSHIP_TIMEOUT, Phase, Session};
+use crate::desk::{Desk, build_target_uri};
 use crate::leg::Command;
 use crate::sip::server::{request_retry, send_reply};
 use crate::sip::{CALL_ID_HEADER, build_header};
@@ -17,34 +19,58 @@ use crate::sip::{CALL_ID_HEADER, build_header};
 const NOTIFY_TIMEOUT: Duration = Duration::from_secs(32);
 /// The limit on the target's ringing (timer C of RFC 3261), unless the subscription expires sooner.
 const RINGING_TIMEOUT: Duration = Duration::from_secs(180);
+/// The time that a carrier gets to report that a desk's `Expires` has passed.
+const REPORT_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Transfer {
     pub reason: CloseReason,
     pub expires_at: Instant,
+    /// When the desk has rung for its timeout. Absent until the carrier reports progress.
+    unanswered_at: Option<Instant>,
     /// When to repeat a REFER whose rejection had `Retry-After`.
     pub retry_at: Option<Instant>,
 }
 
+impl Transfer {
+    fn new(reason: CloseReason) -> Self {
+        Self {
+            reason,
+            expires_at: Instant::now() + NOTIFY_TIMEOUT,
+            unanswered_at: None,
+            retry_at: None,
+        }
+    }
+
+    /// Handles a report of progress, whose subscription lasts for `subscription_timeout`.
+    fn extend_timeout(&mut self, subscription_timeout: Duration, desk: Option<&Desk>) {
+        let now = Instant::now();
+        let ring_timeout = desk.map_or(RINGING_TIMEOUT, |desk| desk.ring_timeout + REPORT_MARGIN);
+        let unanswered_at = *self.unanswered_at.get_or_insert(now + ring_timeout);
+        self.expires_at = unanswered_at.min(now + subscription_timeout);
+    }
+}
+
 impl Session {
-    pub(super) async fn start_transfer(&mut self, reason: CloseReason) {
+    pub(super) async fn start_transfer(&mut self, reason: CloseReason, desk: Option<Box<Desk>>) {
         if self.phase != Phase::Active {
             return;
         }
+        self.desk = desk;
         // An earlier owner's REFER reports its outcome here, and a second one would ring the target twice.
         // Its last NOTIFY may have gone to that owner, so only a new one extends the wait.
         let transfer = if self.state.has_pending_refer {
-            Some(Transfer {
-                reason,
-                expires_at: Instant::now() + NOTIFY_TIMEOUT,
-                retry_at: None,
-            })
+            Some(Transfer::new(reason))
         } else {
             self.send_refer(reason)
         };
         self.phase = transfer.map_or(Phase::Active, Phase::Transferring);
         self.leg
-            .send_command(transfer.map_or(Command::FailTransfer, |_| Command::StartTransfer))
+            .send_command(
+                transfer.map_or(Command::FailTransfer(Default::default()), |_| {
+                    Command::StartTransfer
+                }),
+            )
             .await;
     }
 
@@ -69,15 +95,20 @@ impl Session {
             .build_redirect_uri()
             .filter(|_| is_rescue);
         let target = redirect_uri
-            .as_ref()
-            .or(self.server.settings.transfer_to.as_ref())?;
+            .or_else(|| Some(build_target_uri(&self.desk.as_ref()?.target)))
+            .or_else(|| self.server.settings.transfer_to.clone())?;
         let call_id = self.call_id?;
-        // The carrier copies a header in the target's URI into its INVITE to the target.
+        // The carrier copies the headers in the target's URI into its INVITE, and `Expires` ends the ringing.
         let separator = if target.contains('?') { '&' } else { '?' };
         let uri_header = if target.starts_with("tel:") {
             String::new()
         } else {
-            format!("{separator}{CALL_ID_HEADER}={call_id}")
+            let expires = (self.desk.as_ref())
+                .map(|desk| format!("&Expires={}", desk.ring_timeout.as_secs()));
+            format!(
+                "{separator}{CALL_ID_HEADER}={call_id}{}",
+                expires.unwrap_or_default()
+            )
         };
         let headers = vec![
             self.server.transport.build_contact(self.state.protocol),
@@ -85,11 +116,7 @@ impl Session {
             build_header(CALL_ID_HEADER, call_id),
         ];
         self.send_request(Method::Refer, headers, Vec::new());
-        Some(Transfer {
-            reason,
-            expires_at: Instant::now() + NOTIFY_TIMEOUT,
-            retry_at: None,
-        })
+        Some(Transfer::new(reason))
     }
 
     /// Fails the transfer, unless the carrier asks for a repetition before its timeout.
@@ -103,7 +130,7 @@ impl Session {
             {
                 transfer.retry_at = Some(retry_at)
             }
-            _ => self.finish_transfer(false).await,
+            _ => self.finish_transfer(Err(TransferFailureCause::Busy)).await,
         }
     }
 
@@ -134,6 +161,8 @@ impl Session {
                 .header_value("Subscription-State")
                 .unwrap_or_default(),
         );
+        let is_stale = parse_refer_sequence(&request.header_value("Event").unwrap_or_default())
+            < self.state.first_live_refer;
         let is_outcome = status >= Some(200) || is_last;
         if is_outcome
             && self.phase.has_leg()
@@ -151,30 +180,46 @@ impl Session {
             // The reply precedes our BYE. If it cannot be sent, the outcome still holds.
             let _ = transaction.reply(StatusCode::OK).await;
         }
-        let is_successful = matches!(status, Some(200..300));
+        let outcome = match status {
+            Some(200..300) => Ok(()),
+            Some(..200 | 408 | 480 | 487) | None => Err(TransferFailureCause::NoAnswer),
+            Some(_) => Err(TransferFailureCause::Busy),
+        };
         match &mut self.phase {
             // The caller has left, although the transfer had timed out.
-            Phase::Active if is_successful => self.close_call(CloseReason::Transferred).await,
-            _ if is_outcome => self.finish_transfer(is_successful).await,
+            Phase::Active if outcome.is_ok() => self.close_call(CloseReason::Transferred).await,
+            _ if is_stale && outcome.is_err() => {}
+            _ if is_outcome => self.finish_transfer(outcome).await,
             Phase::Transferring(transfer) | Phase::Rescuing(transfer) => {
-                transfer.expires_at = Instant::now() + timeout
+                transfer.extend_timeout(timeout, self.desk.as_deref())
             }
             _ => {}
         }
     }
 
-    pub(super) async fn finish_transfer(&mut self, is_successful: bool) {
-        if !is_successful && std::mem::take(&mut self.state.has_pending_refer) {
+    pub(super) async fn handle_transfer_timeout(&mut self) {
+        self.state.first_live_refer = self.state.dialog.get_next_sequence();
+        self.finish_transfer(Err(TransferFailureCause::NoAnswer))
+            .await
+    }
+
+    async fn finish_transfer(&mut self, outcome: Result<(), TransferFailureCause>) {
+        if outcome.is_err() && std::mem::take(&mut self.state.has_pending_refer) {
             self.save_state().await;
         }
         match self.phase {
             Phase::Rescuing(_) => self.send_bye(true),
             Phase::Transferring(transfer) => {
-                self.phase = Phase::Active;
-                if is_successful {
-                    self.close_call(transfer.reason).await;
-                } else {
-                    self.leg.send_command(Command::FailTransfer).await;
+                (self.phase, self.desk) = (Phase::Active, None);
+                match outcome {
+                    Ok(()) => self.close_call(transfer.reason).await,
+                    Err(cause) => {
+                        let failure = TransferFailed {
+                            attempt: None,
+                            cause: Some(cause.into()),
+                        };
+                        self.leg.send_command(Command::FailTransfer(failure)).await
+                    }
                 }
             }
             _ => {}
@@ -182,12 +227,20 @@ impl Session {
     }
 }
 
+/// Returns the CSeq of the REFER that an `Event` header names. Only a dialog's first may have none.
+fn parse_refer_sequence(event: &str) -> u32 {
+    find_parameter(event, "id=").unwrap_or(0)
+}
+
+fn find_parameter(header: &str, prefix: &str) -> Option<u32> {
+    (header.split(';')).find_map(|parameter| parameter.trim().strip_prefix(prefix)?.parse().ok())
+}
+
 fn parse_ringing_timeout(subscription_state: &str) -> Duration {
-    let seconds = subscription_state
-        .split(';')
-        .find_map(|parameter| parameter.trim().strip_prefix("expires=")?.parse().ok());
-    seconds
-        .map_or(RINGING_TIMEOUT, Duration::from_secs)
+    find_parameter(subscription_state, "expires=")
+        .map_or(RINGING_TIMEOUT, |seconds| {
+            Duration::from_secs(seconds.into())
+        })
         .min(RINGING_TIMEOUT)
 }
 

@@ -361,7 +361,7 @@ impl Signalling {
             (LegEvent::ProbeRequested, _) => {
                 gateway.handle_command(context.now, id, Command::RecordProbe { is_answered: true })
             }
-            (LegEvent::TransferRequested(reason), _) => {
+            (LegEvent::TransferRequested(reason, _), _) => {
                 gateway.handle_command(context.now, id, Command::Close(reason))
             }
             (LegEvent::Ended(outcome), phase) => {
