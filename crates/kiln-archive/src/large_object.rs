@@ -33,7 +33,7 @@ impl Archive {
         write_content: impl FnOnce(&mut dyn Write) -> io::Result<Bytes>,
     ) -> Result<(), Error> {
         let Some(directory) = self.get_directory() else {
-            let mut content = Vec::new();
+            let mut content = Vec::with_capacity(byte_count);
             let header = write_content(&mut content)?;
             content[..header.len()].copy_from_slice(&header);
             return self.put_if_absent(path, content.into()).map(drop);

@@ -1,6 +1,7 @@
 //! Runs a [`Replica`] on a real network, disk and archive.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use kiln_archive::{Archive, ArchiveWorker};
@@ -133,7 +134,7 @@ pub fn run(
         handle.wake();
         thread.unpark();
     };
-    let is_remote = archive.s3.is_some();
+    let archive_directory = archive.s3.is_none().then_some(&archive.directory);
     let archive = Archive::open(archive)?;
     let stream = match settings.host_id {
         None => format!("{}-{}", id.group, id.slot),
@@ -162,7 +163,9 @@ pub fn run(
     if let Some(record) = crash_record {
         replica.resume_after_crash(&record);
     }
-    replica.set_remote_archive(is_remote);
+    replica.set_remote_archive(
+        archive_directory.is_none_or(|path| is_on_other_file_system(path, &directory)),
+    );
     tracing::info!(replica = %id, call_count = replica.call_count(), "replayed the journal");
     let mut missing_groups = MissingGroups::default();
     let tenure = match settings.host_id {
@@ -208,6 +211,12 @@ pub fn run(
         cpu_sampler: CpuSampler::default(),
     };
     driver.run_until_drained(Duration::from_millis(settings.drain_timeout_ms))
+}
+
+/// Returns `false` if either path is unreadable, as an archive is before its creation.
+fn is_on_other_file_system(path: &Path, other_path: &Path) -> bool {
+    let [device, other_device] = [path, other_path].map(|path| Some(path.metadata().ok()?.dev()));
+    (device.zip(other_device)).is_some_and(|(device, other_device)| device != other_device)
 }
 
 impl Settings {

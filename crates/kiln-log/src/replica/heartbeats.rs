@@ -98,6 +98,7 @@ impl Replica {
             let status = ReplicaStatus {
                 echoed_clock_us: hello.clock_us,
                 sync_latency_us: Some(self.disk.latency.get_latency().as_micros() as u32),
+                call_count: Some(self.calls.len() as u32),
                 ..self.announced_status.clone()
             };
             self.outbox.send_control(connection, Body::Status(status));
@@ -257,6 +258,7 @@ impl Replica {
             roster: self.roster.clone(),
             echoed_clock_us: None,
             sync_latency_us: None,
+            call_count: None,
             group: self.id.group.into(),
             slot: self.id.slot.into(),
             incarnation: self.incarnation,

@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 
+use super::group_choice::PREFERRED_GROUP_COUNT;
 use super::{CallHandle, CallKey, Flush, Priority, Writer, find_call};
 
 /// A batch without an immediate record is sent at most once in this many flush intervals.
 const DEFERRED_INTERVAL_FACTOR: u64 = 2;
+/// That factor grows with the groups in use, up to this. Takeovers bring calls of every group.
+const MAX_DEFERRED_INTERVAL_FACTOR: u64 = 6;
 
 impl Writer {
     /// Sets the priority of a call that this writer owns.
@@ -65,12 +68,10 @@ impl Writer {
         if self.has_urgent_work() {
             deadline = deadline.min(self.flush_deadline);
         }
-        let groups = self
-            .groups
-            .iter()
-            .filter(|group| group.batch.byte_count() > 0);
-        groups
-            .map(|group| group.flushed_at + self.get_deferred_interval())
+        let deferred_interval = self.compute_deferred_interval();
+        (self.groups.iter())
+            .filter(|group| group.batch.byte_count() > 0)
+            .map(|group| group.flushed_at + deferred_interval)
             .fold(deadline, Timestamp::min)
     }
 
@@ -90,7 +91,7 @@ impl Writer {
             }
             self.lingering_calls.pop_front();
         }
-        let deferred_interval = self.get_deferred_interval();
+        let deferred_interval = self.compute_deferred_interval();
         for group in &mut self.groups {
             if group.batch.byte_count() > 0
                 && (group.is_batch_urgent || now >= group.flushed_at + deferred_interval)
@@ -200,7 +201,11 @@ impl Writer {
                 .any(|group| !group.deferred_calls.is_empty() || !group.background_calls.is_empty())
     }
 
-    fn get_deferred_interval(&self) -> Duration {
-        Duration::from_millis(self.settings.flush_interval_ms * DEFERRED_INTERVAL_FACTOR)
+    fn compute_deferred_interval(&self) -> Duration {
+        let used_groups = self.groups.iter().filter(|group| group.call_count > 0);
+        let factor =
+            DEFERRED_INTERVAL_FACTOR * used_groups.count() as u64 / PREFERRED_GROUP_COUNT as u64;
+        let factor = factor.clamp(DEFERRED_INTERVAL_FACTOR, MAX_DEFERRED_INTERVAL_FACTOR);
+        Duration::from_millis(self.settings.flush_interval_ms * factor)
     }
 }

@@ -10,6 +10,7 @@ use kiln_protocol::{ConnectionId, Timestamp};
 use zerocopy::IntoBytes;
 
 use super::agent_audio::AudioRoutes;
+use super::group_choice::Availability;
 use super::health::Health;
 use super::window::{Demand, Window};
 use super::{CallKey, OpenError, Priority, WriterStatistics};
@@ -26,8 +27,6 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
-/// A group at its call limit gets a call only if all are.
-const FULL_GROUP_COST: usize = usize::MAX / 2;
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
 
 /// Runs that have not been sent yet.
@@ -91,6 +90,8 @@ pub(super) struct Link {
     has_overflowed: bool,
     health: Health,
     sync_latency: Duration,
+    /// The other writers' calls on the replica, as of its latest answer to a heartbeat.
+    foreign_call_count: Option<usize>,
     /// Of the latest heartbeats. The shortest leaves out pauses.
     round_trips: [Duration; 4],
 }
@@ -107,6 +108,7 @@ impl Link {
             has_overflowed: false,
             health: Health::default(),
             sync_latency: Duration::ZERO,
+            foreign_call_count: None,
             round_trips: Default::default(),
         }
     }
@@ -330,6 +332,10 @@ impl Group {
                 link.round_trips[0] = now - Timestamp::from_micros(clock_us);
                 link.sync_latency = Duration::from_micros(status.sync_latency_us().into());
             }
+            if let Some(call_count) = status.call_count {
+                link.foreign_call_count =
+                    Some((call_count as usize).saturating_sub(self.call_count));
+            }
             link.status = status;
         }
         for link in self.links.iter().flatten() {
@@ -483,10 +489,8 @@ impl Group {
         })
     }
 
-    /// Returns the cost of opening a call here; the cheapest group is chosen. A group without
-    /// three healthy replicas gets calls only while it has a quarter of the load of the others.
-    /// Spreading a writer's calls over all groups keeps the rate of each connection low.
-    pub fn compute_open_cost(&self, now: Timestamp) -> Result<usize, OpenError> {
+    /// Returns how well the group can serve another call.
+    pub fn assess_availability(&self, now: Timestamp) -> Result<Availability, OpenError> {
         let count_quorums = |predicate: &dyn Fn(&Link) -> bool| {
             let qualifies = |slot: usize| {
                 self.links[slot]
@@ -506,12 +510,24 @@ impl Group {
         if self.window.get_capacity().is_some()
             || count_quorums(&|link| !link.status.is_full()) == 0
         {
-            return Ok(FULL_GROUP_COST + self.call_count);
+            return Ok(Availability::Full);
         }
         let is_healthy =
             count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded)
                 == SLOT_PAIRS.len();
-        Ok((self.call_count + 1) * if is_healthy { 1 } else { 4 })
+        Ok(match is_healthy {
+            true => Availability::Healthy,
+            false => Availability::Degraded,
+        })
+    }
+
+    /// Returns the calls of all writers: the latest report, with this writer's calls as they are now.
+    pub fn estimate_total_call_count(&self) -> Option<usize> {
+        let links = self.links.iter().flatten();
+        let foreign_counts = links
+            .filter(|link| link.is_answering())
+            .filter_map(|link| link.foreign_call_count);
+        Some(foreign_counts.max()? + self.call_count)
     }
 
     /// Whether every slot has an incarnation other than that of `origin`. None of them creates the call.

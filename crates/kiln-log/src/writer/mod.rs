@@ -4,6 +4,7 @@ mod agent_audio;
 mod api;
 mod flush;
 mod group;
+mod group_choice;
 mod health;
 mod read;
 mod replication;
@@ -360,7 +361,7 @@ impl Writer {
 
     /// Returns whether a group accepts calls.
     pub fn can_open(&self, now: Timestamp) -> bool {
-        self.choose_group(now).is_ok()
+        (self.groups.iter()).any(|group| group.assess_availability(now).is_ok())
     }
 
     /// Returns the calls, of all writers, that the groups can serve.
@@ -398,7 +399,7 @@ impl Writer {
             .map(|(&log_group, _)| log_group)
     }
 
-    /// Opens a call in the least loaded healthy group. `unix_ms` only orders call ids.
+    /// Opens a call in a healthy group. `unix_ms` only orders call ids.
     pub fn open_call(&mut self, unix_ms: u64, now: Timestamp) -> Result<OpenedCall, OpenError> {
         let log_group = self.choose_group(now)?;
         let group_index = self.intern_group(log_group);
@@ -576,21 +577,6 @@ impl Writer {
             self.lingering_calls.push_back((deadline, *key));
         }
         Ok(tail)
-    }
-
-    fn choose_group(&self, now: Timestamp) -> Result<u16, OpenError> {
-        let mut error = OpenError::NoQuorum;
-        let costs = self
-            .group_indexes
-            .iter()
-            .filter_map(|(&log_group, &index)| {
-                let cost = self.groups[usize::from(index)].compute_open_cost(now);
-                if cost == Err(OpenError::DiskFull) {
-                    error = OpenError::DiskFull;
-                }
-                Some((cost.ok()?, log_group))
-            });
-        costs.min().map(|(_, log_group)| log_group).ok_or(error)
     }
 
     fn intern_group(&mut self, log_group: u16) -> u16 {
