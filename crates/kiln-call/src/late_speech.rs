@@ -85,6 +85,14 @@ impl LateSpeech {
                 self.sources.insert(*source, false);
             }
             Some(Kind::SourceEnded(ended)) => drop(self.sources.remove(&ended.source)),
+            // A source that was unreachable may still have the rest of the last word.
+            Some(Kind::LineClosed(_)) if !self.sources.is_empty() => {
+                self.leg_start = Some(record.frame_count);
+                self.open_gaps.push(record.frame_count);
+                self.sources
+                    .values_mut()
+                    .for_each(|has_frames| *has_frames = true);
+            }
             Some(Kind::LegStarted(started)) => {
                 self.leg_start = Some(record.frame_count);
                 if !started.is_continuous() {

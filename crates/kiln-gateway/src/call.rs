@@ -254,7 +254,10 @@ impl Call {
             ClientEvent::EndRequested { .. } if context.driver.client.is_shed(self.handle) => {
                 self.handle_shedding(now, context)
             }
-            ClientEvent::EndRequested { reason, .. } if self.phase == Phase::Active => {
+            // Every source hears of a shedding, which may be over by the time that its event is handled.
+            ClientEvent::EndRequested { reason, .. }
+                if self.phase == Phase::Active && self.role.serves_caller() =>
+            {
                 self.requested_end = Some(reason);
                 self.advance_requested_end(now, context);
             }

@@ -258,6 +258,15 @@ impl Merger {
         (self.find_input(source)).is_some_and(|index| !self.inputs[index].pending.is_empty())
     }
 
+    /// Returns whether the first audio of `source` has arrived, and waits for older audio of the others.
+    pub fn is_about_to_feed(&self, source: u32) -> bool {
+        self.inputs.iter().any(|input| {
+            (input.source, input.alignment) == (source, Alignment::Unknown)
+                && !self.is_superseded(input)
+                && input.find_content_arrival().is_some()
+        })
+    }
+
     /// Records that `source` has reported its last frame. A returning owner takes its next rank once
     /// no other source can have audio that follows the owner's earlier audio.
     pub fn complete_source(&mut self, source: u32) {
@@ -905,10 +914,11 @@ impl Merger {
         }
         if !is_continuous && input.source != self.feed && input.find_content_arrival().is_some() {
             // The gap stands for these fillers, which may predate the end of the log.
-            let is_new_copy = input.is_redundant && !input.is_aligned();
+            let (is_new, is_copy) = (!input.is_aligned(), input.is_redundant);
             let is_in_gap = |pending: &mut PendingFrame| {
                 pending.digest.is_none()
-                    && (is_new_copy || pending.frame.has_flag(CallerFrame::LOST))
+                    && (is_new && (is_copy || pending.arrived_at < self.content_at)
+                        || pending.frame.has_flag(CallerFrame::LOST))
             };
             while input.pending.pop_front_if(is_in_gap).is_some() {}
         }

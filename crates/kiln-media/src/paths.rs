@@ -367,7 +367,9 @@ impl MediaPaths {
         self.advance_sources(now, gateways, effects);
         self.announce_states(gateways, effects);
         self.update_playout(effects);
-        let is_unheard = is_announced && self.merger.get_feed() != self.ownership.source;
+        let is_unheard = is_announced
+            && self.merger.get_feed() != self.ownership.source
+            && !self.merger.is_about_to_feed(self.ownership.source);
         self.ownership.set_unheard(now, is_unheard);
         if self.line == Line::Open && self.ownership.candidate.is_none() {
             let condition = self.ownership.assess_owner(now, &self.sources, gateways);

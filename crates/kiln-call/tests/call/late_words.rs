@@ -1,8 +1,10 @@
 //! Words that a gateway delivers after the log has passed them.
 
+use std::time::Duration;
+
 use kiln_models::script::{CallerWordFrame, ScriptEncoder, ScriptFrame, WordText};
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::record::{LateFrames, LegStarted, record::Kind};
+use kiln_protocol::record::{CloseReason, LateFrames, LegStarted, record::Kind};
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::host::Delivery;
@@ -219,4 +221,22 @@ fn keys_directly_after_a_copy_fed_the_log_have_a_gap() {
         });
         assert_eq!(has_gap, Some(expected), "{delay_ms} ms");
     }
+}
+
+#[test]
+fn word_whose_end_arrives_after_the_line_has_closed_is_transcribed() {
+    let mut session = Session::start_with_open_claim();
+    (session.host).append_media_record(Kind::SourceStarted(Default::default()));
+    session.send_word_part("ceiling", 0..10);
+    let position = session.host.call.get_frame_count();
+    let host = &mut session.host;
+    host.call.defer_log_close(kiln_protocol::Timestamp::MAX);
+    host.call.handle_close(CloseReason::Lost, &mut host.context);
+    host.run_until(host.context.now + Duration::from_secs(3));
+    append_late_word(&mut session, position, 10..18);
+    let host = &mut session.host;
+    host.run_until(host.context.now + Duration::from_secs(3));
+    assert!(session.iter_records().any(|kind| {
+        matches!(kind, Kind::LateTranscript(late) if late.words[0].text == "ceiling")
+    }));
 }

@@ -9,8 +9,9 @@ const MIN_SILENCE: Duration = Duration::from_millis(4100);
 const MAX_DELAY: Duration = Duration::from_secs(30);
 /// The same in a shed call, whose caller may have begun a long account. The client retains 55 s.
 const MAX_FINAL_DELAY: Duration = Duration::from_secs(50);
-/// The longest packet time, with a margin.
-const MAX_CONTINUOUS_PACKET_AGE: Duration = Duration::from_millis(250);
+/// Another gateway starts to play soon after the carrier's packets have moved to it, so the prompt pauses
+/// once one is this late.
+const MAX_PACKET_DELAY: Duration = Duration::from_millis(20);
 /// Less than `MIN_SILENCE`, so that a stream which moves during speech does not start the prompt.
 const MAX_SUPPRESSED_PACKET_AGE: Duration = Duration::from_secs(4);
 
@@ -40,16 +41,17 @@ impl Apology {
     }
 
     /// Returns whether the lack of RTP and RTCP may mean that another gateway has the call.
+    /// `packet_due_at` is present for a source that sends its silence.
     pub fn may_have_moved(
         &self,
         now: Timestamp,
         last_packet_at: Timestamp,
-        is_source_continuous: bool,
+        packet_due_at: Option<Timestamp>,
         was_cut_off: bool,
     ) -> bool {
         let packet_age = now - last_packet_at;
         last_packet_at < self.started_at
-            || (is_source_continuous && packet_age > MAX_CONTINUOUS_PACKET_AGE)
+            || packet_due_at.is_some_and(|time| now - time > MAX_PACKET_DELAY)
             || (was_cut_off && packet_age > MAX_SUPPRESSED_PACKET_AGE)
     }
 
@@ -148,11 +150,12 @@ mod tests {
             (1000, 9000, false, false, false),
             (1000, 4000, false, true, false),
             (1000, 5100, false, true, true),
-            (1000, 1200, true, false, false),
-            (1000, 1300, true, false, true),
+            (1000, 1040, true, false, false),
+            (1000, 1041, true, false, true),
         ] {
             let [now, last_packet_at] = [now_ms, packet_ms].map(Timestamp::from_millis);
-            let actual = apology.may_have_moved(now, last_packet_at, is_continuous, was_cut_off);
+            let packet_due_at = is_continuous.then_some(last_packet_at + FRAME_DURATION);
+            let actual = apology.may_have_moved(now, last_packet_at, packet_due_at, was_cut_off);
             assert_eq!(actual, expected, "now_ms {now_ms}");
         }
     }

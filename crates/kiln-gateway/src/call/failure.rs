@@ -121,7 +121,7 @@ impl Call {
             && apology.may_have_moved(
                 now,
                 session.last_received_at,
-                session.expects_continuous_packets(),
+                session.get_packet_due_time(),
                 was_cut_off,
             )
         {

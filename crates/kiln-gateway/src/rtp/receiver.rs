@@ -79,6 +79,10 @@ impl RtpReceiver {
         self.depacketizer.is_source_continuous
     }
 
+    pub fn get_audio_due_time(&self) -> Option<Timestamp> {
+        self.depacketizer.next_audio_at
+    }
+
     /// Returns whether an absence of packets would now be a stall, and not silence.
     pub fn is_silence_sent(&self) -> bool {
         self.depacketizer.is_source_continuous && !self.depacketizer.is_silence_announced

@@ -178,6 +178,12 @@ impl RtpSession {
         self.receiver.is_source_continuous() && !self.is_on_hold()
     }
 
+    /// Returns when the next packet is due, if [`Self::expects_continuous_packets`].
+    pub fn get_packet_due_time(&self) -> Option<Timestamp> {
+        let due_at = self.receiver.get_audio_due_time()?;
+        (self.expects_continuous_packets()).then(|| due_at.max(self.last_received_at))
+    }
+
     /// Returns whether the carrier sends packets during silence, if that has changed.
     pub fn poll_continuity_change(&mut self) -> Option<bool> {
         let is_continuous = self.receiver.is_silence_sent();

@@ -1309,3 +1309,19 @@ fn known_issue_unmatched_backlog_of_a_copy_follows_the_audio_that_its_silence_hi
     assert_eq!(text, "ef");
     assert!((4..=7).contains(position), "the late audio is misplaced");
 }
+
+#[test]
+fn silence_of_a_waiting_owner_does_not_split_the_word_at_its_move() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.add_source(SUCCESSOR);
+    harness.merger.set_owner(SUCCESSOR, SUCCESSOR);
+    harness.deliver(SUCCESSOR, ".....");
+    harness.wait(20);
+    harness.deliver(0, "b");
+    assert!(!harness.merger.is_about_to_feed(SUCCESSOR));
+    harness.deliver(SUCCESSOR, "c");
+    assert!(harness.merger.is_about_to_feed(SUCCESSOR));
+    harness.wait(300);
+    harness.assert_log("ab|c", &[]);
+}

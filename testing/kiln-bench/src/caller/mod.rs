@@ -348,6 +348,7 @@ impl<B: Behavior> Caller<B> {
         if self.reaction.hang_up_time.is_some() {
             return Err(EndReason::HungUp);
         }
+        let is_about_cancellation = reply.question == Some(Question::CancellationConfirmation);
         let context = TurnContext {
             time,
             reply,
@@ -375,6 +376,7 @@ impl<B: Behavior> Caller<B> {
         self.last_turn_kind = Some(utterance.kind);
         self.expected_ending = match utterance.kind {
             TurnKind::WithdrawnApproval => ExpectedEnding::Referral,
+            TurnKind::OtherConfirmation if is_about_cancellation => ExpectedEnding::Referral,
             TurnKind::Goodbye | TurnKind::Deferral => ExpectedEnding::Farewell,
             // She has talked over the reply, whose ending still stands.
             _ if is_barge_in => self.expected_ending,
