@@ -54,4 +54,27 @@ About half had talked over the repeated question, which now costs a confirmation
 | `4e9e2e43` | 53 of 66 | 31 of 54 |
 | `501df722` (one SIP seed on `8f2a2954`) | 47 of 52 | 31 of 50 |
 
-So the SIP share fell between the first two, which was not bisected. Most unpaid approvals were parked when the run ended.
+Most unpaid approvals were parked when the run ended, 30 s after its last phase.
+
+## Where approvals died over SIP
+
+The traces of 1,200 simulated calls showed the causes, so no bisection was needed. A burst that voids a hold comes every 5 s, so what counts is the length of each hold,
+and the number of attempts, because 10-30% of these callers talk over any reply with a new detail.
+
+| Cause | Change | Why consent is as strong |
+|---|---|---|
+| Every attempt made the announcement again and waited for a report on it: 7 s, of which a quarter pass | After a whole announcement, the key gets only the acknowledgement | The hold still lasts 3 s from the key, and until 1 s after evidence that audio behind the announcement arrived |
+| A report of 10 lost packets anywhere in its interval voided the terms, about every 12 s | Such a trunk is asked for the amount. A report after a clean one that covered the terms voids only the hold | The amount is the evidence that a trunk without reports gives. It shows nothing about the other words of the terms |
+| A loss of the caller's audio during the terms repeated them, even if she was about to key the amount, up to a transfer | Not if the amount is asked for | That loss only suggests one in the other direction |
+| A loss between the amount's keys voided it | The limit starts at the last key | She went on to complete the approval, as with a loss before the single key |
+| A "#" over 500 ms after the digits was a turn of its own, which withdrew a repeated request | The turn waits 1.5 s for a "#" that was asked for, and a stray one is no answer | |
+
+| SIP in virtual time, the same 100 seeds of 12 calls | Paid | Dropped calls |
+|---|---|---|
+| Before | 136 of 194 (70%) | 14 |
+| With the first change, and the amount after a reported loss | 150 of 187 (80%) | 5 |
+| With all | 195 of 229 (85%) | 4 |
+
+**What stands in the way of 95%.** Two thirds of the 34 unpaid callers had talked over a request with free speech. That withdraws it, and the confirmation, the offer and
+a new hold take about 35 s. Most of the rest lost five or more holds in a row. Not built, because each weakens a rule: no announcement after a keyed amount,
+ignoring losses while the first hold waits for its report, and an offer without the confirmation after free speech.

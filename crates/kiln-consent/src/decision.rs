@@ -148,6 +148,7 @@ fn decide_after_hold(evidence: &Evidence) -> Verdict {
     } else if !evidence.is_line_closed {
         Verdict::Approved
     } else if evidence.has_failed_source
+        || evidence.may_lack_announcement
         || evidence.missing.iter().any(|(cause, _)| is_defect(cause))
     {
         Verdict::Unclear(Defect::MissingAudio)
@@ -237,16 +238,22 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
         return Some(Defect::UntranscribedSpeech);
     }
     let playout_frame = terms_frame.min(evidence.question_start_frame.unwrap_or(u32::MAX));
-    if iter_missing(MissingCause::Playout, playout_frame)
-        .next()
-        .is_some()
+    if evidence.may_lack_announcement
+        || iter_missing(MissingCause::Playout, playout_frame)
+            .next()
+            .is_some()
     {
         return Some(Defect::UnheardTerms);
     }
     // A line that loses much of the caller's audio has probably lost some of the terms too.
-    let long_loss_frame = match request.and_then(|request| request.earlier_terms_end_frame) {
-        Some(_) => first_frame,
-        None => terms_frame,
+    let long_loss_frame = match request.is_none_or(Request::relies_on_line) {
+        true => terms_frame,
+        false => first_frame,
+    };
+    // A caller who goes on to complete the amount has not withdrawn between its keys.
+    let approval_frame = match answer.has_amount && answer.text.is_empty() {
+        true => answer.last_key_frame,
+        false => answer.frames.start,
     };
     let is_audio_missing = iter_missing(MissingCause::Platform, request_frame)
         .next()
@@ -257,7 +264,7 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
             .is_some_and(|request| may_hide_terms(request, iter_lost(request.terms_start_frame)))
         || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES))
         || exceeds_window_limit(
-            iter_lost(answer.frames.start),
+            iter_lost(approval_frame),
             MAX_LOST_FRAMES,
             WORD_WINDOW_FRAMES,
         );
@@ -277,7 +284,7 @@ pub fn is_question_void(evidence: &Evidence) -> bool {
             && request.end_frame.is_none()
             && evidence.turns.is_empty()
             && (has_playout_loss
-                || (request.earlier_terms_end_frame.is_none()
+                || (request.relies_on_line()
                     && exceeds_loss_limit(losses.clone(), MAX_LOST_FRAMES_WITH_KEY))
                 || may_hide_terms(request, losses))
     })
@@ -290,12 +297,11 @@ fn may_hide_terms(request: &Request, losses: impl Iterator<Item = Range<u32>> + 
     let end_frame = request.terms_end_frame.unwrap_or(u32::MAX);
     let losses = losses
         .filter(move |frames| frames.start.saturating_sub(MAX_TIMING_ERROR_FRAMES) < end_frame);
-    request.earlier_terms_end_frame.is_none()
-        && exceeds_window_limit(losses, MAX_LOST_FRAMES, WORD_WINDOW_FRAMES)
+    request.relies_on_line() && exceeds_window_limit(losses, MAX_LOST_FRAMES, WORD_WINDOW_FRAMES)
 }
 
 /// Returns whether the next request needs only the key: the caller has approved terms that played
-/// without a defect, and only a later loss on the line may hide an objection or the key.
+/// without a defect, and only a later loss on the line may hide an objection, the key or the announcement.
 pub fn can_omit_terms(evidence: &Evidence) -> bool {
     let Some(request) = &evidence.request else {
         return false;
@@ -318,14 +324,15 @@ pub fn can_omit_terms(evidence: &Evidence) -> bool {
                 && !lacks_amount(request, answer)
                 && find_timing_defect(request, answer).is_none()
                 && !may_hide_terms(request, early_losses.clone())
-                && !exceeds_loss_limit(early_losses, MAX_LOST_FRAMES_WITH_KEY)
+                && !(request.relies_on_line()
+                    && exceeds_loss_limit(early_losses, MAX_LOST_FRAMES_WITH_KEY))
         });
     let has_ignored_key = request.invites_key
         && (evidence.turns.first()).is_some_and(|answer| answer.keys.is_empty());
     has_approved_terms
         && !request.is_deferral
         && !has_ignored_key
-        && exceeds_loss_limit(losses, MAX_LOST_FRAMES)
+        && (evidence.may_lack_announcement || exceeds_loss_limit(losses, MAX_LOST_FRAMES))
         && !(evidence.missing.iter())
             .any(|(cause, _)| matches!(cause, MissingCause::Platform | MissingCause::Playout))
 }

@@ -17,6 +17,8 @@ use crate::{Defect, Grammar, PhraseClass, Script, Template, to_frame_count};
 const APPROVAL_KEY: &str = "1";
 /// A shorter sound, such as the start of a key's tone, cannot be a word.
 const MIN_WORD_FRAMES: u32 = to_frame_count(60);
+/// A frame with `PLAYOUT_REPORTED` accounts for the audio that was sent this long before it.
+pub const REPORT_LAG_FRAMES: u32 = to_frame_count(1_000);
 /// Words of the terms that may have played in the second before a timely answer.
 const ECHOED_TERMS_WORD_COUNT: usize = 2;
 
@@ -37,6 +39,8 @@ pub struct Turn {
     pub has_other_voice: bool,
     /// The request asked for the amount, and `text` or `keys` has it.
     pub has_amount: bool,
+    /// The frame of the last of `keys`, or 0 without any.
+    pub last_key_frame: u32,
 }
 
 /// The playout of a request. Each frame is an index in the caller's frames.
@@ -65,6 +69,35 @@ pub(crate) struct Request {
     /// It asks whether to send an approved action later.
     pub is_deferral: bool,
     pub announcement_end_frame: Option<u32>,
+    /// It omits terms whose amount the caller has said or keyed.
+    pub follows_amount: bool,
+    /// It omits the terms, and follows their whole announcement, which is not made again.
+    pub follows_announcement: bool,
+}
+
+impl Request {
+    fn get_terms_end_frame(&self) -> Option<u32> {
+        self.earlier_terms_end_frame.or(self.terms_end_frame)
+    }
+
+    /// Returns whether a reception report at `report_frame` accounts for the terms.
+    fn is_covered_by_report(&self, report_frame: u32) -> bool {
+        (self.get_terms_end_frame()).is_some_and(|frame| frame + REPORT_LAG_FRAMES <= report_frame)
+    }
+
+    /// Returns whether only the line's losses in the other direction indicate that these terms arrived.
+    pub fn relies_on_line(&self) -> bool {
+        self.earlier_terms_end_frame.is_none() && !self.asks_amount
+    }
+}
+
+/// The announcement since the last request that had the terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Announcement {
+    /// None was committed, or it was cancelled before its end.
+    Absent,
+    Queued,
+    Played,
 }
 
 /// The input of [`crate::decide`]. A live call, a new owner and a reader of the log all build it
@@ -81,6 +114,9 @@ pub struct Evidence {
     pub(crate) question_start_frame: Option<u32>,
     /// By this frame, the audio that ends at [`Self::get_last_sent_frame`] had reached the caller.
     pub(crate) arrival_frame: Option<u32>,
+    announcement: Announcement,
+    /// The carrier has reported a loss since the answer, which can hide only the announcement.
+    pub(crate) may_lack_announcement: bool,
     /// The answer, then the turns in the hold.
     pub(crate) turns: Vec<Turn>,
     /// No step has committed the last of `turns`.
@@ -107,6 +143,8 @@ impl Evidence {
             amount: String::new(),
             request,
             arrival_frame: None,
+            announcement: Announcement::Absent,
+            may_lack_announcement: false,
             question_start_frame: None,
             turns: Vec::new(),
             is_turn_open: false,
@@ -147,6 +185,7 @@ impl Evidence {
             has_unknown_word: false,
             has_other_voice: false,
             has_amount: false,
+            last_key_frame: 0,
         });
         evidence
     }
@@ -179,7 +218,7 @@ impl Evidence {
     /// Returns a frame by which the terms had played. An agent's own question precedes the answer.
     pub fn get_terms_end_frame(&self) -> Option<u32> {
         match &self.request {
-            Some(request) => request.earlier_terms_end_frame.or(request.terms_end_frame),
+            Some(request) => request.get_terms_end_frame(),
             None => self.turns.first().map(|answer| answer.frames.start),
         }
     }
@@ -187,6 +226,7 @@ impl Evidence {
     /// Returns a frame by which the client had released the announcement, or an agent's own question.
     pub fn get_last_sent_frame(&self) -> Option<u32> {
         match &self.request {
+            Some(request) if request.follows_announcement => request.terms_end_frame,
             Some(request) => request.announcement_end_frame,
             None => self.get_terms_end_frame(),
         }
@@ -235,6 +275,12 @@ impl Evidence {
                 } = Some(frame);
                 request.terms_start_frame =
                     (played.terms_start_frame).unwrap_or(request.terms_start_frame);
+                // A request that is committed during the announcement plays after it.
+                if self.announcement == Announcement::Queued {
+                    self.announcement = Announcement::Played;
+                }
+                request.follows_announcement |= played.mark() == ConsentMark::Terms
+                    && self.announcement == Announcement::Played;
             }
             (Some(Kind::ConsentArrived(arrived)), _) if arrived.id == self.id => {
                 self.arrival_frame = Some(frame)
@@ -254,9 +300,23 @@ impl Evidence {
             }
             (Some(Kind::EpochRaised(raised)), Some(request)) => {
                 request.are_terms_queued = false;
+                if self.announcement == Announcement::Queued {
+                    self.announcement = Announcement::Absent;
+                }
                 if raised.cause() == EpochCause::StageFailure && request.end_frame.is_none() {
                     request.terms_end_frame = None;
                 }
+            }
+            // The amount in her answer, or an earlier report, shows that the terms reached the caller.
+            (Some(Kind::AudioMissing(missing)), Some(request))
+                if missing.cause() == MissingCause::Playout
+                    && missing.first_frame < missing.end_frame
+                    && (request.asks_amount
+                        || request.follows_amount
+                        || request.is_covered_by_report(missing.first_frame)) =>
+            {
+                let has_ended_answer = self.turns.len() > usize::from(self.is_turn_open);
+                self.may_lack_announcement |= has_ended_answer && !request.follows_announcement;
             }
             (Some(Kind::AudioMissing(missing)), _) => self
                 .missing
@@ -272,6 +332,7 @@ impl Evidence {
             (Some(Kind::HoldCompleted(completed)), _) if completed.id == self.id => {
                 self.is_hold_complete = true;
                 self.missing.clear();
+                self.may_lack_announcement = false;
             }
             (Some(Kind::ActionReleased(released)), _) => self.is_released |= released.id == self.id,
             (Some(Kind::LineClosed(closed)), _) => {
@@ -314,21 +375,25 @@ impl Evidence {
                     terms_word_count: question_index as u32,
                     start_frame: frame,
                     terms_start_frame: frame,
-                    earlier_terms_end_frame: (request.earlier_terms_end_frame)
-                        .or(request.terms_end_frame)
+                    earlier_terms_end_frame: (request.get_terms_end_frame())
                         .filter(|_| consent.omits_terms()),
                     last_words: split_words(&words[first_index..].join(" ")),
                     question_words: split_words(&words[question_index..].join(" ")),
                     invites_key: consent.invites_key,
                     asks_amount: consent.asks_amount(),
                     is_deferral: consent.is_deferral(),
+                    follows_amount: consent.omits_terms()
+                        && (request.asks_amount || request.follows_amount),
                     ..Default::default()
                 };
+                if !consent.omits_terms() {
+                    self.announcement = Announcement::Absent;
+                }
                 self.turns.clear();
                 (self.arrival_frame, self.is_hold_complete) = (None, false);
                 (self.is_turn_open, self.is_answer_echo) = (false, false);
                 self.missing.clear();
-                self.has_failed_source = false;
+                (self.has_failed_source, self.may_lack_announcement) = (false, false);
                 self.key_request_turn_count = None;
             }
             ConsentStepKind::KeyRequest => {
@@ -336,7 +401,8 @@ impl Evidence {
                 self.key_request_turn_count = Some(self.turns.len());
             }
             ConsentStepKind::Announcement => {
-                (request.announcement_end_frame, self.arrival_frame) = (None, None)
+                (request.announcement_end_frame, self.arrival_frame) = (None, None);
+                (request.follows_announcement, self.announcement) = (false, Announcement::Queued);
             }
             ConsentStepKind::Acknowledgement | ConsentStepKind::Transfer => {}
         }
@@ -351,7 +417,11 @@ impl Evidence {
             self.missing
                 .push((MissingCause::Untranscribed, frames.clone()));
         }
-        if utterance.words.is_empty() {
+        // A "#" before any other answer closes the keys that answered the previous request.
+        let is_stray_terminator = utterance.is_keypad
+            && self.turns.is_empty()
+            && utterance.words.iter().all(|word| word.text == "#");
+        if utterance.words.is_empty() || is_stray_terminator {
             return;
         }
         if !utterance.is_backchannel {
@@ -380,7 +450,11 @@ impl Evidence {
             has_unknown_word: false,
             has_other_voice: false,
             has_amount: false,
+            last_key_frame: 0,
         });
+        if is_keypad {
+            turn.last_key_frame = frames.start;
+        }
         turn.frames = turn.frames.start.min(frames.start)..turn.frames.end.max(frames.end);
         for word in words {
             match word {

@@ -26,7 +26,7 @@ pub use decision::{
     Defect, MAX_LOST_FRAMES, Verdict, can_omit_terms, decide, decide_text, exceeds_loss_limit,
     is_question_void,
 };
-pub use evidence::{Evidence, Turn};
+pub use evidence::{Evidence, REPORT_LAG_FRAMES, Turn};
 pub use grammar::{Grammar, GrammarError, PhraseClass};
 pub use script::{RenderedRequest, Script, ScriptError, Template, fill_placeholders};
 

@@ -70,7 +70,12 @@ impl Call {
         if let Some(frames) = self.consents.losses.unlogged_platform_loss.take() {
             self.log_missing_audio(frames, MissingCause::Platform, context);
         }
-        if let Some(frames) = self.consents.losses.unlogged_playout_loss.take() {
+        let losses = &mut self.consents.losses;
+        let playout_losses = [
+            losses.unlogged_playout_loss.take(),
+            losses.unlogged_reported_loss.take(),
+        ];
+        for frames in playout_losses.into_iter().flatten() {
             self.log_missing_audio(frames, MissingCause::Playout, context);
         }
         while let Some(frames) = self.consents.losses.pop_unlogged_run(end_frame) {

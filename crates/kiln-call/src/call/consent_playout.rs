@@ -25,9 +25,13 @@ impl Call {
         let is_late = flags & CallerFrame::PLAYOUT_LATE != 0;
         // Late audio that is discarded after the answer is none of the terms.
         let is_answered = |consent: &PendingConsent| !consent.evidence.get_turns().is_empty();
-        if flags & CallerFrame::PLAYOUT_LOSS != 0
-            && !(is_late && self.consents.iter_deciding().all(is_answered))
-        {
+        let has_loss = flags & CallerFrame::PLAYOUT_LOSS != 0;
+        let playout = &self.consents.playout;
+        if has_loss && !is_late && playout.declared_evidence == PlayoutEvidence::Reports {
+            let frames = playout.report_frame.unwrap_or(0)..self.line.frame_count;
+            self.consents.losses.add_reported_loss(frames);
+            self.wakeup.wake_at_frame(0);
+        } else if has_loss && !(is_late && self.consents.iter_deciding().all(is_answered)) {
             self.record_playout_loss();
         }
         if is_late {

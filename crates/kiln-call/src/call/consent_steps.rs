@@ -15,6 +15,8 @@ use crate::consent::SilentStep;
 
 /// The wait after the invited key or the amount. It allows a closing "#".
 const NUMBER_WAIT_MS: u32 = 500;
+/// The same if the question asked for the "#".
+const TERMINATOR_WAIT_MS: u32 = 1_500;
 
 impl Call {
     /// Returns whether templates control the dialogue. Turns then wait for their final transcripts.
@@ -51,7 +53,10 @@ impl Call {
             turn.input.results.push(result);
         }
         if turn.is_final && self.consents.has_complete_number() {
-            turn.wait.duration_ms = turn.wait.duration_ms.min(NUMBER_WAIT_MS);
+            turn.wait.duration_ms = match self.consents.is_terminator_due() {
+                true => TERMINATOR_WAIT_MS,
+                false => turn.wait.duration_ms.min(NUMBER_WAIT_MS),
+            };
             self.protected_until = Timestamp::ZERO;
         }
     }

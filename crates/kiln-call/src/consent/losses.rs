@@ -20,11 +20,24 @@ pub(crate) struct Losses {
     logged_end_frame: u32,
     /// The newest loss that a gateway may have caused.
     pub unlogged_platform_loss: Option<Range<u32>>,
-    /// The newest report that the carrier lost the agent's audio.
+    /// The newest sign, other than a reception report, that the caller missed some of the agent's audio.
     pub unlogged_playout_loss: Option<Range<u32>>,
+    /// The frames from the previous reception report to the newest one that shows a loss.
+    pub unlogged_reported_loss: Option<Range<u32>>,
+    reported_loss_frame: Option<u32>,
 }
 
 impl Losses {
+    pub fn add_reported_loss(&mut self, frames: Range<u32>) {
+        self.reported_loss_frame = Some(frames.end);
+        self.unlogged_reported_loss = Some(frames);
+    }
+
+    /// Returns whether the carrier has recently reported a loss of the agent's audio.
+    pub fn is_downlink_unreliable(&self, frame_count: u32) -> bool {
+        (self.reported_loss_frame).is_some_and(|frame| frame + HISTORY_FRAMES >= frame_count)
+    }
+
     pub fn add_loss(&mut self, mut frames: Range<u32>) {
         while let Some(previous) = self.runs.pop_back_if(|run| run.end >= frames.start) {
             frames.start = frames.start.min(previous.start);

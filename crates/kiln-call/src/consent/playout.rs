@@ -3,12 +3,11 @@
 
 use std::ops::Range;
 
+use kiln_consent::REPORT_LAG_FRAMES;
 use kiln_protocol::record::PlayoutEvidence;
 
 use crate::timing::to_frame_count;
 
-/// A frame with `PLAYOUT_REPORTED` accounts for the audio that was sent this long before it.
-const REPORT_LAG_FRAMES: u32 = to_frame_count(1_000);
 /// A carrier without a report for this long has stopped reporting. It is below the default `reply_timeout_ms`.
 const REPORTER_TIMEOUT_FRAMES: u32 = to_frame_count(35_000);
 /// A frame without `PLAYOUT_LATE` shows that the audio that was sent this long before it has played.

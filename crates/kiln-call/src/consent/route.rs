@@ -68,9 +68,17 @@ impl Consents {
             kind: kind.into(),
             invites_key: self.losses.is_line_unreliable(frame_count),
             playout_evidence: Some(self.playout.select_evidence(frame_count).into()),
+            asks_amount: Some(self.needs_amount(frame_count)),
             ..Default::default()
         };
         Ok(Some(TemplateReply::new(step, &script)))
+    }
+
+    /// Returns whether only the amount in the caller's answer can show that the terms arrived: the carrier
+    /// sends no reports, or they show losses, and a report cannot tell which words those hit.
+    fn needs_amount(&self, frame_count: u32) -> bool {
+        self.playout.select_evidence(frame_count) == PlayoutEvidence::None
+            || self.losses.is_downlink_unreliable(frame_count)
     }
 
     /// Returns whether the caller has yet to answer a request.
@@ -91,6 +99,17 @@ impl Consents {
                             false => answer.text.is_empty(),
                         }
                 })
+            })
+    }
+
+    /// Returns whether the open turn has keys, and lacks the "#" that the question asked for.
+    pub fn is_terminator_due(&self) -> bool {
+        self.find_controlling()
+            .is_some_and(|PendingConsent { evidence, .. }| {
+                evidence.asks_amount()
+                    && evidence.invites_key()
+                    && (evidence.get_open_turn())
+                        .is_some_and(|answer| answer.keys.ends_with(|key| key != '#'))
             })
     }
 
@@ -204,6 +223,7 @@ impl Consents {
             },
             omits_terms: omits_terms.then_some(true),
             playout_evidence: Some(playout_evidence.into()),
+            asks_amount: Some(!is_deferral && self.needs_amount(view.frame_count)),
             is_deferral: is_deferral.then_some(true),
             ..Default::default()
         };

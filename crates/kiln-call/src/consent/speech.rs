@@ -3,8 +3,7 @@
 use kiln_consent::{MAX_REQUEST_COUNT, Script, Template};
 use kiln_protocol::dialogue::{ActionId, AnswerKind, Ending, Plan, StepInput, Trigger};
 use kiln_protocol::record::{
-    ConsentMark, ConsentPlayed, ConsentStep, ConsentStepKind, PlayoutEvidence, PlayoutPosition,
-    StepCommitted,
+    ConsentMark, ConsentPlayed, ConsentStep, ConsentStepKind, PlayoutPosition, StepCommitted,
 };
 
 use crate::commit::{StepId, count_words};
@@ -18,13 +17,13 @@ pub(crate) struct TemplateReply {
 }
 
 impl TemplateReply {
-    /// Renders `step`, and adds to it what follows from the text.
+    /// Renders `step`, and adds to it what follows from the text. It asks for the amount only if `script` has one.
     pub fn new(mut step: ConsentStep, script: &Script) -> Self {
         use Template::*;
         let is_request = step.kind() == ConsentStepKind::Request;
         let asks_amount = is_request
             && !step.omits_terms()
-            && step.playout_evidence() == PlayoutEvidence::None
+            && step.asks_amount()
             && script.get_amount().is_some();
         let question = match (step.is_deferral(), asks_amount, step.invites_key) {
             (true, _, false) => DeferralQuestion,

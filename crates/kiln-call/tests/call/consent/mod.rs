@@ -6,6 +6,7 @@ mod business_key;
 mod closed_line;
 mod deferral;
 mod dialogue;
+mod lossy_trunk;
 mod missing_audio;
 mod other_voice;
 mod playout_delay;
