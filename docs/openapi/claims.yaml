@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Claims system API required by Kiln
-  version: 1.3.0
+  version: 1.4.0
   description: |
     The operations that the Kinross agent calls. `kiln claims-server` implements them, and
     `kiln claims-conformance` tests another implementation.
@@ -132,6 +132,16 @@ paths:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Report" } } }
       responses: *stored_responses
+  /v1/fields:
+    post:
+      operationId: set_fields
+      summary: Store the caller's answers to your own questions. Each replaces an earlier value of its field. Only a cluster with questions sends it.
+      description: It can arrive hours after the call. Without `claim_id`, the fields are about the report with the same Kiln-Call-Id.
+      parameters: *parameters
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/FieldUpdate" } } }
+      responses: *stored_responses
 components:
   securitySchemes:
     bearer: { type: http, scheme: bearer }
@@ -215,6 +225,15 @@ components:
       required: [description]
       properties:
         description: { type: string, maxLength: 2000 }
+    FieldUpdate:
+      allOf: [{ $ref: "#/components/schemas/PolicyQuery" }]
+      required: [fields]
+      properties:
+        claim_id: { type: string }
+        fields:
+          type: object
+          description: By the question's `field`. A date is YYYY-MM-DD, an amount is in the claim's currency, and null is no answer.
+          additionalProperties: { type: [boolean, number, string, "null"] }
     Note:
       allOf: [{ $ref: "#/components/schemas/PolicyQuery" }]
       required: [kind, text]
@@ -227,6 +246,7 @@ components:
       required: [claim_id, policy_number, cover]
       properties:
         claim_id: { type: string }
+        claim_number: { type: string, maxLength: 255, description: The agent spells it for a caller who asks. It defaults to `claim_id`. }
         policy_number: { type: string }
         status: { enum: [accepted, under_review, declined], description: "If absent: accepted with an offer above 0 or a payment, otherwise under review." }
         description: { type: string, description: "From the request that opened the claim. The agent reads it to a caller who redials." }

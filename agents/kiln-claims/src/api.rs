@@ -26,11 +26,13 @@ pub enum Operation {
     NotifyCaller,
     /// [`Report`] to any object.
     FileReport,
+    /// [`FieldUpdate`] to any object.
+    SetFields,
 }
 
 impl Operation {
     /// Every operation.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::LookUpPolicy,
         Self::OpenClaim,
         Self::LookUpClaim,
@@ -38,6 +40,7 @@ impl Operation {
         Self::AddNote,
         Self::NotifyCaller,
         Self::FileReport,
+        Self::SetFields,
     ];
 
     /// Returns whether the operation changes nothing, so that it can fail without an unknown outcome.
@@ -55,6 +58,7 @@ impl Operation {
             Self::AddNote => "add_note",
             Self::NotifyCaller => "notify_caller",
             Self::FileReport => "file_report",
+            Self::SetFields => "set_fields",
         }
     }
 
@@ -75,6 +79,7 @@ impl Operation {
             Self::AddNote => "/v1/notes",
             Self::NotifyCaller => "/v1/notifications",
             Self::FileReport => "/v1/reports",
+            Self::SetFields => "/v1/fields",
         }
     }
 }
@@ -155,6 +160,20 @@ pub struct Report {
     pub description: String,
 }
 
+/// The caller's answers to the insurer's own questions. Each replaces any earlier value of its field.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldUpdate {
+    /// Ten digits.
+    pub policy_number: String,
+    /// The caller's phone number.
+    pub caller_number: String,
+    /// The claim. Without it, the fields are about the call's [`Report`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub claim_id: Option<String>,
+    /// A boolean, a number, a string, or null if the caller gave no answer.
+    pub fields: serde_json::Map<String, serde_json::Value>,
+}
+
 /// Something that the caller said, for the claim's handler.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
@@ -201,6 +220,9 @@ pub struct ClaimQuery {
 pub struct Claim {
     /// The claim's identifier, which is the business key of its payout.
     pub claim_id: String,
+    /// What the agent reads to a caller who asks for the claim's number, if not `claim_id`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub claim_number: Option<String>,
     /// The policy that the claim is on.
     pub policy_number: String,
     /// The insurer's decision.
@@ -230,9 +252,9 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// Returns the word that follows the claim's amounts, such as "pounds".
-    pub fn get_currency_name(&self) -> &'static str {
-        self.currency.unwrap_or(Currency::Gbp).get_plural_name()
+    /// Returns the currency of the claim's amounts.
+    pub fn get_currency(&self) -> Currency {
+        self.currency.unwrap_or(Currency::Gbp)
     }
 }
 

@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::ClaimsClient;
 use crate::api::{
-    Claim, ClaimQuery, NewClaim, Note, NoteKind, Offer, Operation, Payment, Policy, PolicyQuery,
-    PolicyStatus, Report, Request, Response,
+    Claim, ClaimQuery, FieldUpdate, NewClaim, Note, NoteKind, Offer, Operation, Payment, Policy,
+    PolicyQuery, PolicyStatus, Report, Request, Response,
 };
 use crate::tools::RESPONSE_TIMEOUT;
 use crate::validation::{parse_body, parse_response, validate_body};
@@ -33,6 +33,8 @@ pub struct Fixture {
     pub holder: PolicyQuery,
     /// An unpaid offer that a later one has replaced.
     pub superseded_offer: Option<Offer>,
+    /// A value for the field of each `[[claims.question]]`. Without questions, the system needs no fields.
+    pub fields: serde_json::Map<String, Value>,
 }
 
 /// The result of one check.
@@ -102,6 +104,12 @@ pub async fn run_checks(client: &ClaimsClient, fixture: &Fixture) -> Vec<CheckRe
             checker
                 .check_listed_claim(OTHER_CALLER_NUMBER, Some(code))
                 .await,
+        ));
+    }
+    if !fixture.fields.is_empty() {
+        results.push((
+            "fields and unanswered ones are stored for a claim and for a report, and can be repeated",
+            checker.check_fields(&fixture.fields).await,
         ));
     }
     if let Some(offer) = &fixture.superseded_offer {
@@ -243,6 +251,30 @@ impl Checker<'_> {
             found == expected,
             format!("expected the claims {expected:?}, found {found:?}"),
         )
+    }
+
+    async fn check_fields(&self, values: &serde_json::Map<String, Value>) -> Result<(), String> {
+        let claim_id = self.claim_ids.last().ok_or("no claim was opened")?;
+        let nulls = values
+            .keys()
+            .map(|name| (name.clone(), Value::Null))
+            .collect();
+        for (claim_id, fields) in [
+            (Some(claim_id), &nulls),
+            (Some(claim_id), values),
+            (None, values),
+        ] {
+            let update = FieldUpdate {
+                policy_number: self.holder.policy_number.clone(),
+                caller_number: self.holder.caller_number.clone(),
+                claim_id: claim_id.cloned(),
+                fields: fields.clone(),
+            };
+            let request = build_request(Operation::SetFields, &update);
+            self.fetch_result::<Value>(&request).await?;
+            self.fetch_result::<Value>(&request).await?;
+        }
+        Ok(())
     }
 
     async fn check_concurrent_payouts(&mut self) -> Result<(), String> {

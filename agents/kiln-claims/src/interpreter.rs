@@ -25,6 +25,8 @@ pub enum Topic {
     LossAgain,
     /// The facts of a payout, or its offer.
     Payout,
+    /// One of the insurer's own questions.
+    Question,
     /// The agent has announced a transfer.
     Transfer,
     /// Anything else.
@@ -59,6 +61,8 @@ pub enum Intent {
     ClaimReference(usize),
     /// A question about a claim that exists.
     Status,
+    /// A request for the number of a claim.
+    ClaimNumber,
     /// A question about what happens next.
     Timing,
     /// A question about the cover or the excess.
@@ -99,10 +103,11 @@ pub enum Intent {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct GrammarInterpreter;
 
-const INTENT_RULES: [(Rule, Intent); 18] = [
+const INTENT_RULES: [(Rule, Intent); 19] = [
     (Rule::Emergency, Intent::Emergency),
     (Rule::NoClaim, Intent::NoClaim),
     (Rule::Status, Intent::Status),
+    (Rule::ClaimNumberRequest, Intent::ClaimNumber),
     (Rule::Timing, Intent::Timing),
     (Rule::Cover, Intent::Cover),
     (Rule::Payout, Intent::Payout),
@@ -266,10 +271,10 @@ fn add_claim_reference(intents: &mut Vec<Intent>, context: &Context, utterance: 
     }
     let has_request = context.topic == Topic::Payout
         || (intents.iter()).any(|intent| {
-            use Intent::{Cover, Objection, Payout, Refusal, Status, Timing};
+            use Intent::{ClaimNumber, Cover, Objection, Payout, Refusal, Status, Timing};
             matches!(
                 intent,
-                Status | Timing | Cover | Payout | Refusal | Objection(_)
+                Status | ClaimNumber | Timing | Cover | Payout | Refusal | Objection(_)
             )
         });
     let is_follow_up = !has_request && utterance.matches(Rule::FollowUp);

@@ -4,10 +4,12 @@ pub mod api;
 pub mod caller;
 mod client;
 pub mod conformance;
+mod definition;
 mod dialogue;
 pub mod interpreter;
 mod language;
 mod limiter;
+mod questions;
 pub mod server;
 mod stand_in;
 pub mod system;
@@ -18,7 +20,7 @@ pub use caller::{
     HeardReply, Intent, PayoutStatement, Question, classify_reply, classify_utterance,
 };
 pub use client::{ClaimsClient, ClientError};
+pub use definition::{Definition, DialogueSettings};
 pub use dialogue::{ClaimsAgent, KinrossAgent};
-pub use language::{Language, LanguageError};
 pub use stand_in::StandIn;
 pub use tools::{ToolSettings, build_toolbox};

@@ -34,7 +34,9 @@ impl From<Operation> for Priority {
         match operation {
             Operation::PayOffer => Self::Payout,
             Operation::LookUpPolicy | Operation::OpenClaim | Operation::LookUpClaim => Self::Lookup,
-            Operation::NotifyCaller | Operation::FileReport => Self::Notification,
+            Operation::NotifyCaller | Operation::FileReport | Operation::SetFields => {
+                Self::Notification
+            }
             Operation::AddNote => Self::Note,
         }
     }

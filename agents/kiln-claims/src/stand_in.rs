@@ -4,7 +4,9 @@ use std::sync::{Arc, Mutex};
 
 use kiln_text::{Facts, TestSystem};
 
-use crate::api::{Claim, LedgerEntry, LedgerEvent, Note, NoteKind, Operation, Request, Response};
+use crate::api::{
+    Claim, FieldUpdate, LedgerEntry, LedgerEvent, Note, NoteKind, Operation, Request, Response,
+};
 use crate::system::{Admission, Behavior, ClaimsSystem};
 use crate::tools::{build_toolbox_with, lock_mutex, parse_response};
 
@@ -28,7 +30,7 @@ impl Default for StandIn {
 }
 
 impl StandIn {
-    /// Creates an empty system behind the agent's tools. Its facts are `claim`, `contact`, `description`, `note`,
+    /// Creates an empty system behind the agent's tools. Its facts are `claim`, `contact`, `description`, `field`, `note`,
     /// `payout` and `report`.
     pub fn build_test_system() -> TestSystem {
         let stand_in = Arc::new(Mutex::new(Self::default()));
@@ -52,13 +54,14 @@ impl StandIn {
         response.expect("the default behavior loses no response")
     }
 
-    /// Returns the ids and descriptions of the claims, the contact numbers, and the bodies of the notes, payments and reports.
+    /// Returns the ids and descriptions of the claims, the contact numbers, each field as `NAME=VALUE`, and the bodies of the notes, payments and reports.
     pub fn list_facts(&self) -> Facts {
         let mut facts = Facts::from(
             [
                 "claim",
                 "contact",
                 "description",
+                "field",
                 "note",
                 "payout",
                 "report",
@@ -85,6 +88,15 @@ impl StandIn {
                     }) = serde_json::from_str(&request.body)
                     {
                         add_fact("contact", &text);
+                    }
+                }
+                (Operation::SetFields, _) => {
+                    let update = serde_json::from_str::<FieldUpdate>(&request.body);
+                    for (name, value) in update.iter().flat_map(|update| &update.fields) {
+                        let text = value
+                            .as_str()
+                            .map_or_else(|| value.to_string(), String::from);
+                        add_fact("field", &format!("{name}={text}"));
                     }
                 }
                 (Operation::PayOffer, _) => add_fact("payout", body),

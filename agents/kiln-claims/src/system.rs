@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::api::{
-    Claim, ClaimQuery, Cover, LedgerEntry, LedgerEvent, NewClaim, Note, Offer, Operation, Payment,
-    PaymentReference, Policy, PolicyQuery, PolicyStatus, Report, Request, Response,
-    is_number_presented,
+    Claim, ClaimQuery, Cover, FieldUpdate, LedgerEntry, LedgerEvent, NewClaim, Note, Offer,
+    Operation, Payment, PaymentReference, Policy, PolicyQuery, PolicyStatus, Report, Request,
+    Response, is_number_presented,
 };
 
 const FIRST_PAYMENT_REFERENCE: u64 = 100_001;
@@ -357,7 +357,10 @@ impl ClaimsSystem {
                     reference,
                 })?
             }
-            // The ledger is the only store of reports, notes and notifications.
+            // The ledger is the only store of fields, reports, notes and notifications.
+            Operation::SetFields => {
+                serde_json::from_str::<FieldUpdate>(&request.body).map(|_| "{}".into())?
+            }
             Operation::FileReport => {
                 serde_json::from_str::<Report>(&request.body).map(|_| "{}".into())?
             }
@@ -440,6 +443,7 @@ fn derive_claim(new_claim: NewClaim, cover: Cover) -> Claim {
         .expect("distinct_from is finite");
     Claim {
         claim_id,
+        claim_number: Some((10_000_000 + hash % 90_000_000).to_string()),
         offer: Some(Offer {
             offer_id: format!("{OFFER_ID_PREFIX}{hash:016x}"),
             amount: 100 * (5 + hash % 90),

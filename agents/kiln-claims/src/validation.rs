@@ -91,7 +91,10 @@ fn is_rejection_definite(request: &Request, body: &Value) -> bool {
             parse_request::<Offer>(request).is_ok_and(|offer| body["offer_id"] == offer.offer_id)
         }
         // The caller has been promised these, so an operator must deliver them.
-        Operation::AddNote | Operation::NotifyCaller | Operation::FileReport => false,
+        Operation::AddNote
+        | Operation::NotifyCaller
+        | Operation::FileReport
+        | Operation::SetFields => false,
         Operation::LookUpPolicy | Operation::OpenClaim | Operation::LookUpClaim => true,
     }
 }
@@ -155,7 +158,10 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
             )?;
             serde_json::to_string(&payment)
         }
-        Operation::AddNote | Operation::NotifyCaller | Operation::FileReport => Ok("{}".into()),
+        Operation::AddNote
+        | Operation::NotifyCaller
+        | Operation::FileReport
+        | Operation::SetFields => Ok("{}".into()),
     };
     Ok(result.expect("the API's types have string keys"))
 }
@@ -189,6 +195,10 @@ fn validate_claim(body: &Value) -> Result<Claim, Defect> {
         }),
         "`account_last_digits` is not two to four digits",
     )?;
+    // Without a number that can be read out, the caller hears the id.
+    (claim.claim_number).take_if(|number| {
+        number.len() > MAX_REFERENCE_DIGITS || !number.contains(char::is_alphanumeric)
+    });
     claim.is_payment_pending = body["payment"]["status"] == "pending";
     if claim.is_payment_pending {
         claim.payment = None;
@@ -448,10 +458,8 @@ mod tests {
         let build_offer =
             |currency| json!({"offer": {"offer_id": "o", "amount": 5, "currency": currency}});
         assert_eq!(
-            look_up_claim(build_offer("EUR"))
-                .unwrap()
-                .get_currency_name(),
-            "euros"
+            look_up_claim(build_offer("EUR")).unwrap().get_currency(),
+            Currency::Eur
         );
         assert!(look_up_claim(build_offer("JPY")).is_err());
     }

@@ -32,14 +32,6 @@ async fn shipped_conversations_have_their_expected_outcomes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the agent missed 4 requests")]
-async fn known_issue_requests_in_unknown_words_are_served() {
-    let suite = Suite::parse(include_str!("known_issues.toml")).unwrap();
-    let miss_count = run_suites([suite]).await.failures.len();
-    assert!(miss_count == 0, "the agent missed {miss_count} requests");
-}
-
-#[tokio::test]
 async fn evaluation_reports_disclosures_cancellations_and_extra_questions() {
     let suite = r#"
         [[group]]

@@ -21,7 +21,8 @@ macro_rules! define_templates {
         }
 
         impl Template {
-            const ALL: &[Self] = &[$(Self::$variant,)*];
+            /// Every template.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
 
             /// Returns the template's key in [`ConsentRequest::templates`].
             pub fn get_name(self) -> &'static str {

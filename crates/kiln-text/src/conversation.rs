@@ -7,12 +7,13 @@ use anyhow::{Result, bail, ensure};
 use kiln_agent::{AnyAgent, Speech, ToolCall, Toolbox};
 use kiln_consent::{MAX_REQUEST_COUNT, Script, Template, Verdict, decide_text};
 use kiln_protocol::dialogue::{
-    Action, ActionResult, ActionStatus, Ending, HeardReply, StepInput, Trigger,
+    Action, ActionResult, ActionStatus, Ending, HeardReply, StepInput, TransferRequest, Trigger,
 };
 use kiln_protocol::worker::ToolStatus;
 
 use crate::Turn;
 
+pub(crate) const DEFAULT_DESK: &str = "default";
 /// Steps after one turn, past which the agent is taken to be in a loop.
 const MAX_STEP_COUNT: usize = 32;
 /// Attempts at an action with an unknown outcome, after which it is parked.
@@ -27,6 +28,8 @@ pub enum Event {
     Agent(String),
     /// A tool was invoked.
     Tool(ToolCall, ActionStatus),
+    /// A reply named the desk or the summary of its transfer.
+    Transfer(TransferRequest),
 }
 
 impl std::fmt::Display for Event {
@@ -34,6 +37,10 @@ impl std::fmt::Display for Event {
         match self {
             Self::Caller(text) => write!(formatter, "caller: {text}"),
             Self::Agent(text) => write!(formatter, "agent:  {text}"),
+            Self::Transfer(request) => {
+                let desk = request.desk.as_deref().unwrap_or(DEFAULT_DESK);
+                write!(formatter, "desk:   {desk}: {}", request.summary())
+            }
             Self::Tool(call, status) => write!(
                 formatter,
                 "tool:   {} {} {status:?}",
@@ -365,6 +372,10 @@ impl Conversation {
             }
         } else if !reply.trim().is_empty() {
             self.play_text(reply, false);
+        }
+        if self.call.ending == Ending::Transfer {
+            self.events
+                .extend(plan.transfer.map(|request| Event::Transfer(*request)));
         }
         for action in &plan.actions {
             let result = if action.needs_sequence() {

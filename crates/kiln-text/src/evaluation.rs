@@ -6,10 +6,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiln_agent::{ActionStatus, AnyAgent, Ending};
+use kiln_protocol::dialogue::TransferRequest;
 use serde::Deserialize;
 use toml::{Table, Value};
 
 use crate::caller::{Line, Player};
+use crate::conversation::DEFAULT_DESK;
 use crate::{Caller, CallerBuilder, Conversation, Event, Facts, TestSystem};
 
 const CALLER_NUMBER: &str = "+15550100142";
@@ -237,6 +239,16 @@ impl Group {
                     });
                     ending.map(|(_, name)| name.to_string())
                 }
+                (_, Value::String(text)) if key == "desk" => {
+                    let events = &conversation.events[conversation.call_start_index..];
+                    let desk = events.iter().rev().find_map(|event| match event {
+                        Event::Transfer(request) => request.desk.as_deref(),
+                        _ => None,
+                    });
+                    let desk = (conversation.get_ending() == Ending::Transfer)
+                        .then_some(desk.unwrap_or(DEFAULT_DESK));
+                    (desk != Some(text)).then(|| desk.unwrap_or("no transfer").into())
+                }
                 (_, Value::String(text)) => {
                     let label = conversation.labels.get(key).map_or("", String::as_str);
                     (label != text).then(|| format!("the label {label:?}"))
@@ -270,7 +282,7 @@ fn collect_facts(system: &TestSystem, player: &Player) -> Facts {
         system
             .toolbox
             .iter_names()
-            .chain(["reply", "last_call_reply"])
+            .chain(["reply", "last_call_reply", "summary"])
             .map(|name| (name.into(), Vec::new())),
     );
     let mut keys = Vec::new();
@@ -283,6 +295,10 @@ fn collect_facts(system: &TestSystem, player: &Player) -> Facts {
         }
         let (kind, text) = match event {
             Event::Agent(text) => ("reply", text),
+            Event::Transfer(TransferRequest {
+                summary: Some(text),
+                ..
+            }) => ("summary", text),
             Event::Tool(call, ActionStatus::Succeeded)
                 if !keys.contains(&&call.idempotency_key) =>
             {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use kiln_agent::{AnyAgent, ConcurrencyLimit, Dialogue, StreamingAgent, Toolbox};
+use kiln_cluster::ClusterConfig;
 use kiln_text::{CallerBuilder, TestSystem};
 use serde::de::DeserializeOwned;
 
@@ -26,6 +27,8 @@ pub struct Application<'a> {
     pub(crate) build_toolbox: Box<ToolboxBuilder<'a>>,
     pub(crate) build_test_system: Option<fn() -> TestSystem>,
     pub(crate) build_caller: Option<CallerBuilder>,
+    /// The cluster file's `[claims]` table defines the dialogue.
+    has_claims_settings: bool,
     /// The slots at the endpoints of a language-model agent.
     pub(crate) capacity: Option<kiln_endpoint::Capacity>,
 }
@@ -47,7 +50,22 @@ impl<'a> Application<'a> {
             build_toolbox: Box::new(|_, _| Ok(Toolbox::default())),
             build_test_system: None,
             build_caller: None,
+            has_claims_settings: false,
             capacity: None,
+        }
+    }
+
+    /// Given a cluster file, replaces the agent with the claims agent that its `[claims]` table defines.
+    pub fn with_claims_settings(mut self) -> Self {
+        self.has_claims_settings = true;
+        self
+    }
+
+    /// Returns the agent that serves as `[agent.NAME]` of `config`.
+    pub(crate) fn load_agent(&self, config: &ClusterConfig, name: &str) -> Result<AnyAgent> {
+        match self.has_claims_settings {
+            true => crate::claims_agent::load_claims_agent(config, name),
+            false => Ok(self.agent.clone()),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The `kiln` command as a library, so that another agent gets the same command in a few lines.
 
 mod application;
+mod claims_agent;
 mod commands;
 mod heap;
 mod huge_text;
@@ -152,10 +153,11 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
             process::grow_descriptor_table()?;
             nodes::gateway::run(&arguments.load_context("gateway", None)?)
         }
-        Command::Controller(arguments) => nodes::controller::run(
-            &arguments.load_context("controller", None)?,
-            application.agent.get_prompts().clone(),
-        ),
+        Command::Controller(arguments) => {
+            let context = arguments.load_context("controller", None)?;
+            let agent = application.load_agent(&context.config, kiln_protocol::DEFAULT_AGENT)?;
+            nodes::controller::run(&context, agent.get_prompts().clone())
+        }
         Command::Log(arguments) => nodes::log::run(&arguments.load_context("log", None)?),
         Command::Worker(arguments) => nodes::worker::run(&arguments, &application),
         Command::ServeAgent(arguments) => nodes::agents::run(&arguments, &application),

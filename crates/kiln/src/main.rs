@@ -5,6 +5,7 @@ use kiln_claims::{KinrossAgent, StandIn, ToolSettings, build_toolbox};
 
 fn main() -> std::process::ExitCode {
     Application::new(KinrossAgent)
+        .with_claims_settings()
         .with_backend_tools(
             |ToolBackend {
                  url,

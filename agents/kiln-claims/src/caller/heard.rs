@@ -110,6 +110,8 @@ pub struct HeardReply {
     pub is_awaiting_result: bool,
     /// The agent said goodbye or announced a transfer.
     pub is_call_ending: bool,
+    /// The canonical words, each between spaces.
+    pub words: String,
 }
 
 const QUESTIONS: [(&str, Question); 13] = [
@@ -215,6 +217,7 @@ pub fn classify_reply(text: &str) -> HeardReply {
     reply.policy_number = policy_digits
         .filter(|digits| digits.len() == POLICY_DIGITS)
         .and_then(|digits| digits.parse().ok());
+    reply.words = text;
     reply
 }
 
@@ -309,7 +312,10 @@ fn parse_digits(text: &str) -> Option<String> {
 }
 
 /// Returns the offset, the length and the value of the phrase that starts last. Both include the space before it.
-fn find_last_phrase<T: Copy>(text: &str, phrases: &[(&str, T)]) -> Option<(usize, usize, T)> {
+pub(super) fn find_last_phrase<T: Copy>(
+    text: &str,
+    phrases: &[(&str, T)],
+) -> Option<(usize, usize, T)> {
     let matches = phrases.iter().filter_map(|&(phrase, value)| {
         let (offset, _) = (text.rmatch_indices(phrase)).find(|(offset, _)| {
             text[..*offset].ends_with(' ') && text[offset + phrase.len()..].starts_with(' ')

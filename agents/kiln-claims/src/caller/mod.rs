@@ -7,7 +7,9 @@ mod heard;
 mod intent;
 mod text;
 
-use kiln_agent::spoken::spell_digits;
+use std::collections::BTreeMap;
+
+use kiln_agent::spoken::{spell_digits, split_words};
 use serde::{Deserialize, Serialize};
 
 pub use self::heard::{HeardReply, PayoutStatement, Question, Statement, classify_reply};
@@ -44,6 +46,8 @@ pub struct CallerFacts {
     pub wants_cancellation: bool,
     /// If present, a payout or a cancellation is wanted only for the loss in these words.
     pub selected_loss: Option<String>,
+    /// Her answers to the insurer's own questions, each by some consecutive words of its prompt.
+    pub answers: BTreeMap<String, String>,
 }
 
 /// A truthful answer.
@@ -97,6 +101,7 @@ impl CallerFacts {
             wants_payout: true,
             wants_cancellation: false,
             selected_loss: None,
+            answers: BTreeMap::new(),
         }
     }
 
@@ -124,6 +129,18 @@ impl CallerFacts {
                 convert_bool(self.is_true(statement) && self.is_wanted(question, statement))
             }
         })
+    }
+
+    /// Returns the entry of [`Self::answers`] for the prompt in `reply`, unless the agent has asked something else since.
+    pub fn find_stated_answer(&self, reply: &HeardReply) -> Option<(&String, &String)> {
+        let answers = self.answers.iter().filter_map(|entry| {
+            let prompt = split_words(entry.0).join(" ");
+            let (offset, ..) = heard::find_last_phrase(&reply.words, &[(&prompt, ())])?;
+            Some((offset + 1 + prompt.len(), entry))
+        });
+        let (end, entry) = answers.max()?;
+        let rest = classify_reply(&reply.words[end..]);
+        (rest.question.is_none() && !rest.is_call_ending).then_some(entry)
     }
 
     fn is_true(&self, statement: &Statement) -> bool {

@@ -21,11 +21,16 @@ const QUESTION_NAMES: [(Question, &str); 12] = [
     (Question::AnythingElse, "anything_else"),
 ];
 
+/// The name of each question for which the facts have an entry in `answers`.
+const STATED_QUESTION_NAME: &str = "question";
+
 struct TextCaller {
     facts: CallerFacts,
     reply: HeardReply,
     /// The questions and their losses since the last claim or outcome.
     heard_questions: Vec<(Question, String)>,
+    /// The prompts of her stated answers since then.
+    heard_answers: Vec<String>,
     /// The call is from another phone than the first, and has opened no claim.
     is_stranger: bool,
     /// The agent waits for her, in the middle of a closed question.
@@ -39,6 +44,7 @@ pub fn build_text_caller() -> Box<dyn Caller> {
         facts: CallerFacts::new(POLICY_NUMBER),
         reply: HeardReply::default(),
         heard_questions: Vec::new(),
+        heard_answers: Vec::new(),
         is_stranger: false,
         is_paused: false,
         disclosures: Vec::new(),
@@ -63,12 +69,19 @@ impl Caller for TextCaller {
         }
         table.extend(facts.clone());
         self.facts = table.try_into()?;
+        for answer in self.facts.answers.values() {
+            answer.parse::<Turn>()?;
+        }
         self.facts.security_code.take_if(|code| code.is_empty());
         Ok(())
     }
 
     fn list_question_names(&self) -> Vec<&'static str> {
-        QUESTION_NAMES.map(|(_, name)| name).into()
+        [
+            &QUESTION_NAMES.map(|(_, name)| name)[..],
+            &[STATED_QUESTION_NAME],
+        ]
+        .concat()
     }
 
     fn start_call(&mut self, is_first_number: bool) {
@@ -88,11 +101,14 @@ impl Caller for TextCaller {
         if self.is_stranger && is_about_claim {
             self.disclosures.push(text.into());
         }
-        let is_closed = previous_reply.question != Some(Question::PolicyNumber)
-            && self.facts.answer_question(&previous_reply).is_some();
+        let was_stated = self.facts.find_stated_answer(&previous_reply).is_some();
+        let is_closed = was_stated
+            || (previous_reply.question != Some(Question::PolicyNumber)
+                && self.facts.answer_question(&previous_reply).is_some());
         self.is_paused = is_closed && text.ends_with("when you are ready.");
         if self.is_paused {
             self.heard_questions.pop();
+            self.heard_answers.clear();
             return None;
         }
         let statement = previous_reply.statement.filter(|_| is_claim_opened);
@@ -101,6 +117,15 @@ impl Caller for TextCaller {
             .extend(statement.map(|statement| statement.loss));
         if is_claim_opened || reply.payout.is_some() {
             self.heard_questions.clear();
+            self.heard_answers.clear();
+        }
+        if let Some((prompt, _)) = self.facts.find_stated_answer(reply) {
+            let is_extra = self.heard_answers.contains(prompt);
+            self.heard_answers.push(prompt.clone());
+            return Some(HeardQuestion {
+                name: STATED_QUESTION_NAME,
+                is_extra,
+            });
         }
         let question = reply.question?;
         let answer = self.facts.answer_question(reply);
@@ -138,6 +163,8 @@ impl Caller for TextCaller {
     fn answer_question(&self) -> Option<Turn> {
         if self.is_paused {
             return Some(Turn::Speech("okay i am back".into()));
+        } else if let Some((_, answer)) = self.facts.find_stated_answer(&self.reply) {
+            return answer.parse().ok();
         }
         let answer = self.facts.answer_question(&self.reply);
         Some(

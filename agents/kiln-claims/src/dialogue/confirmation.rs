@@ -90,15 +90,11 @@ impl Step<'_> {
     /// After a gap during the reply, the platform reports no position for the start of the turn. Her
     /// speech stops a reply, so it is enough that the question played to its end. If the gap hid
     /// words from her, she asks for them; on a weak line, half of all statements have one.
-    fn is_statement_heard(&self, statement: &str) -> bool {
-        let question = format!(
-            "{statement} {}",
-            self.language.get_text(Text::ConfirmationQuestion)
-        );
+    pub(super) fn is_question_heard(&self, statement: &str, question: &str) -> bool {
         self.input.has_heard_before_turn(statement)
             || self.input.heard.last().is_some_and(|reply| {
                 reply.has_gap()
-                    && reply.text.ends_with(&question)
+                    && reply.text.ends_with(question)
                     && reply.heard_word_count as usize == reply.text.split_whitespace().count()
             })
     }
@@ -147,13 +143,14 @@ impl Step<'_> {
         let (input, is_key) = (self.input, self.input.trigger() == Trigger::Keypad);
         let statement = self.render_statement(confirmation);
         let is_heard = !input.has_gap
-            && statement
-                .as_ref()
-                .is_some_and(|statement| self.is_statement_heard(statement));
+            && statement.as_ref().is_some_and(|statement| {
+                let question = self.language.get_text(Text::ConfirmationQuestion);
+                self.is_question_heard(statement, &format!("{statement} {question}"))
+            });
         let (yes_rule, no_rule) = self.get_answer_rules(confirmation);
         // "Yes, two eight four" repeats the digits that end the statement.
         let is_yes_with_digits = || {
-            let [run] = &find_digit_runs(&utterance.words)[..] else {
+            let [run] = &utterance.find_values(find_digit_runs)[..] else {
                 return false;
             };
             let rest = [0..run.range.start, run.range.end..utterance.words.len()]
@@ -279,40 +276,12 @@ impl Step<'_> {
         let action = build_action(Operation::PayOffer, offer)
             .with_business_key(&claim.claim_id)
             .with_idempotency_key(&offer.offer_id);
-        let values = [
-            ("currency", claim.get_currency_name()),
-            ("reference", "{result.reference}"),
-        ];
-        let templates = [
-            (Template::Instruction, Text::OfferInstruction),
-            (Template::Terms, Text::OfferTerms),
-            (Template::Announcement, Text::OfferAnnouncement),
-            (Template::Succeeded, Text::Paid),
-            (Template::Rejected, Text::NotPaid),
-            (Template::Unconfirmed, Text::PaymentUnconfirmed),
-            (
-                Template::Cancelled,
-                if claim.is_existing {
-                    Text::EarlierOfferCancelled
-                } else {
-                    Text::OfferCancelled
-                },
-            ),
-            (
-                Template::CancellationUnconfirmed,
-                Text::CancellationUnconfirmed,
-            ),
-            (Template::Deferred, Text::OfferDeferred),
-            (Template::Duplicate, Text::OfferDuplicate),
-        ];
-        let templates = templates.map(|(template, text)| {
-            (
-                template.get_name().into(),
-                self.language.render_text(text, &values),
-            )
-        });
-        let consent = Consent::from_templates(templates.into())
+        let mut consent = (self.language.build_consent(claim.get_currency()))
             .with_notification(build_action(Operation::NotifyCaller, offer));
+        if claim.is_existing {
+            let text = self.language.get_text(Text::EarlierOfferCancelled);
+            consent = consent.with_template(Template::Cancelled, text);
+        }
         let known = &mut self.state.claims[index];
         (known.payout, known.open_action_count) =
             (payout, known.open_action_count.saturating_add(1));

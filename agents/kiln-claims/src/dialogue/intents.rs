@@ -22,6 +22,7 @@ impl Step<'_> {
             Phase::Confirmation(Confirmation::Payout(_)) => Topic::Payout,
             Phase::Loss if self.state.counts.failure > 0 => Topic::LossAgain,
             Phase::Loss => Topic::Loss,
+            Phase::Question => Topic::Question,
             _ => Topic::Other,
         }
     }
@@ -96,7 +97,8 @@ impl Step<'_> {
         }
         if intents.contains(&Intent::Transfer) && !intents.contains(&Intent::TransferRefusal) {
             self.drop_requests();
-            self.state.add_request(Request::Transfer);
+            self.state
+                .request_transfer("The caller asked for a person", None);
             self.state.transfer_turn =
                 text[..text.floor_char_boundary(MAX_TRANSFER_TURN_BYTES)].into();
         }
@@ -105,7 +107,8 @@ impl Step<'_> {
     /// Repeats the greeting's advice if the turn has an unknown word (a request may have one), unless it is only about property.
     fn add_safety_advice(&mut self, intents: &[Intent], utterance: &Utterance) {
         let has_request = (intents.iter()).any(|intent| !matches!(intent, Intent::Loss(_)));
-        if utterance.count_unmatched_words(&[Rule::SafeWord]) > usize::from(has_request)
+        if utterance.count_unmatched_words(&[Rule::SafeWord])
+            > usize::from(has_request) + self.output.answer_word_count
             && (utterance.matches(Rule::Person) || !utterance.matches(Rule::LossSubject))
             && !intents.contains(&Intent::Emergency)
         {
@@ -133,11 +136,14 @@ impl Step<'_> {
                 self.output.remark = (!self.state.has_policy()).then_some(Text::LossDeferred);
             }
             Intent::ClaimRequest if !has_loss => state.add_request(Request::Loss(String::new())),
-            Intent::Status | Intent::Timing => {
-                if *intent == Intent::Status && state.claims.is_empty() && !has_loss {
+            Intent::Status | Intent::Timing | Intent::ClaimNumber => {
+                if *intent != Intent::Timing && state.claims.is_empty() && !has_loss {
                     state.add_request(Request::Verification);
                 }
-                self.defer_request(Request::Status);
+                self.defer_request(match intent {
+                    Intent::ClaimNumber => Request::ClaimNumber,
+                    _ => Request::Status,
+                });
             }
             Intent::Cover => state.add_request(Request::Cover),
             Intent::Payout => self.defer_request(Request::Payout(Vec::new())),
@@ -197,15 +203,13 @@ impl Step<'_> {
     /// Sends a note and transfers the call, after asking whether to cancel any payout that may be approved.
     pub(super) fn hand_over(&mut self, kind: NoteKind, text: String) {
         self.decline_offer();
-        let requests = std::mem::take(&mut self.state.requests);
-        for request in requests {
-            match request {
-                Request::Policy(_) | Request::Note(..) | Request::Cancellation(_) => {
-                    self.state.requests.push(request)
-                }
-                _ => self.report_dropped_request(&request),
-            }
-        }
+        self.close_last_answer();
+        self.drop_requests_except(|request| {
+            matches!(
+                request,
+                Request::Policy(_) | Request::Note(..) | Request::Cancellation(_)
+            )
+        });
         self.state.is_payout_blocked |=
             matches!(kind, NoteKind::BankDetails | NoteKind::ThirdParty);
         // Only a confirmation changes the contact number.
@@ -214,9 +218,22 @@ impl Step<'_> {
         } else {
             kind
         };
+        let reason = match kind {
+            NoteKind::Dispute => "The caller complains or disputes the offer",
+            NoteKind::BankDetails => "The bank details may be wrong",
+            NoteKind::ThirdParty => "The caller may not be the policyholder",
+            _ => "The agent cannot serve the caller's request",
+        };
+        self.state.transfer = None;
+        (self.state).request_transfer(
+            &format!(
+                "{reason}: {}",
+                &text[..text.floor_char_boundary(MAX_TRANSFER_TURN_BYTES)]
+            ),
+            None,
+        );
         self.state.add_request(Request::Note(kind, text));
         self.state.ensure_request(Request::Cancellation(Vec::new()));
-        self.state.add_request(Request::Transfer);
     }
 
     /// Tells the platform that the caller no longer wants an offer that she interrupted, which it would park.

@@ -95,15 +95,14 @@ impl Step<'_> {
             || counts.line_fault > MAX_LINE_FAULT_COUNT
             || counts.repetition >= MAX_REPETITION_COUNT;
         if is_stalled {
-            let ending = if counts.stall == 0 {
-                Request::Transfer
-            } else {
-                Request::HangUp
-            };
+            let is_first = counts.stall == 0;
             (counts.stall, counts.failure, counts.repetition) = (1, 0, 0);
             self.record_progress();
             self.drop_requests();
-            self.state.add_request(ending);
+            match is_first {
+                true => (self.state).request_transfer("The dialogue made no progress", None),
+                false => self.state.add_request(Request::HangUp),
+            }
             (self.state.interruption, self.output.remark) = (None, Some(Text::Stalled));
         }
         is_stalled

@@ -11,55 +11,79 @@ mod limits;
 mod migration;
 mod notes;
 mod numbers;
+mod questionnaire;
 mod reply;
 mod requests;
 mod results;
 mod state;
 mod turn;
 
-use kiln_agent::{Action, Agent, Consent, Prompts, Reply, StepInput, Trigger};
+use std::sync::Arc;
+
+use kiln_agent::{Action, Agent, Consent, Ending, Prompts, Reply, StepInput, Trigger};
 use serde::Serialize;
 use serde_json::Value;
 
-use self::state::{Notice, State};
+use self::state::{Notice, Request, State};
+use crate::Definition;
 use crate::api::Operation;
 use crate::interpreter::{GrammarInterpreter, Interpreter};
-use crate::language::number::POLICY_DIGITS;
-use crate::language::{Language, Text};
+use crate::language::{Language, Rule, Text, Utterance};
 
 /// Takes a claim from the policy number to the payout.
 #[derive(Debug)]
 pub struct ClaimsAgent<I> {
-    /// The templates, and the grammar of closed answers.
-    pub language: &'static Language,
-    /// Proposes what each other turn asks for.
+    /// The languages and the insurer's own questions.
+    pub definition: Arc<Definition>,
+    /// Proposes what each turn asks for, other than a closed answer.
     pub interpreter: I,
 }
 
 impl<I: Interpreter> Agent for ClaimsAgent<I> {
     type State = State;
 
-    const VERSION: u32 = 4;
+    const VERSION: u32 = 5;
 
-    fn migrate_state(_version: u32, state: Value) -> Value {
-        serde_json::json!(migration::convert_state(&state))
+    fn migrate_state(version: u32, state: Value) -> Value {
+        match version {
+            4 => state,
+            _ => serde_json::json!(migration::convert_state(&state)),
+        }
     }
 
     fn prompts(&self) -> Prompts {
-        let greeting =
-            [Text::Introduction, Text::PolicyQuestion].map(|text| self.language.get_text(text));
-        let mut prompts = Prompts::with_greeting(greeting.join(" "));
-        prompts.word_lists.number_length = POLICY_DIGITS as u32;
-        prompts
+        self.definition.build_prompts()
     }
 
     fn build_reply(&self, state: &mut State, input: &StepInput) -> Reply {
+        let languages = &self.definition.languages;
+        let current = languages
+            .iter()
+            .find(|language| language.get_tag() == state.language);
+        let current = current.unwrap_or(&languages[0]);
+        let requested = languages.iter().find(|language| {
+            language.get_tag() != current.get_tag()
+                && input.trigger() != Trigger::ActionResult
+                && Utterance::parse(language, &input.transcript).matches(Rule::LanguageRequest)
+        });
+        if let Some(language) = requested {
+            state.language = language.get_tag().into();
+        }
+        if input.pending_ending() != Ending::Transfer
+            && !state.requests.contains(&Request::Transfer)
+        {
+            state.transfer = None;
+        }
         let mut step = Step {
-            language: self.language,
+            definition: &self.definition,
+            language: requested.unwrap_or(current),
             interpreter: &self.interpreter,
             state,
             input,
-            output: Output::default(),
+            output: Output {
+                is_language_request: requested.is_some(),
+                ..Output::default()
+            },
         };
         if input.trigger() != Trigger::ActionResult {
             step.restate_unheard_notices();
@@ -80,7 +104,7 @@ pub struct KinrossAgent;
 impl KinrossAgent {
     fn build_agent() -> ClaimsAgent<GrammarInterpreter> {
         ClaimsAgent {
-            language: Language::get_english(),
+            definition: Arc::clone(Definition::get_default()),
             interpreter: GrammarInterpreter,
         }
     }
@@ -106,7 +130,8 @@ impl Agent for KinrossAgent {
 
 /// One step in progress.
 struct Step<'a> {
-    language: &'static Language,
+    definition: &'a Definition,
+    language: &'a Language,
     interpreter: &'a dyn Interpreter,
     state: &'a mut State,
     input: &'a StepInput,
@@ -134,6 +159,9 @@ struct Output {
     named_claim_index: Option<usize>,
     /// The index of the claim that operators and the executor may take this call to be about.
     label_claim_index: Option<usize>,
+    /// The words of the turn that state an answer to one of the insurer's questions.
+    answer_word_count: usize,
+    is_language_request: bool,
     has_started_action: bool,
     /// The caller has just heard that this step's action is starting.
     is_announced: bool,

@@ -34,7 +34,18 @@ impl Step<'_> {
     /// Returns the text of the words in `range`. A number stays only if it is short, or if the words
     /// before it say that it is a reference or a phone number.
     pub(super) fn mask_numbers(&self, utterance: &Utterance, range: Range<usize>) -> String {
-        let runs = find_digit_runs(&utterance.words[range.clone()]);
+        self.mask_numbers_with(utterance, range, false)
+    }
+
+    /// With `is_requested`, the agent has asked for the words, so a number without a context stays too.
+    pub(super) fn mask_numbers_with(
+        &self,
+        utterance: &Utterance,
+        range: Range<usize>,
+        is_requested: bool,
+    ) -> String {
+        let mut runs = utterance.find_values(find_digit_runs);
+        runs.retain(|run| run.range.start < range.end && range.start < run.range.end);
         let (mut parts, mut start) = (Vec::new(), range.start);
         let digit_count: usize = runs
             .iter()
@@ -42,7 +53,7 @@ impl Step<'_> {
             .filter(|length| *length > 1)
             .sum();
         for run in &runs {
-            let words = range.start + run.range.start..range.start + run.range.end;
+            let words = run.range.start.max(range.start)..run.range.end.min(range.end);
             let context = find_number_context(utterance, words.start)
                 .or_else(|| self.find_previous_context());
             let is_kept = match context {
@@ -54,7 +65,7 @@ impl Step<'_> {
                 _ if run.value.len() == 1 => true,
                 Some(Rule::CardContext | Rule::PolicyContext) => false,
                 Some(_) => true,
-                None if is_phone_number(&run.value) => true,
+                None if is_requested || is_phone_number(&run.value) => true,
                 None => {
                     digit_count <= MAX_SHORT_DIGITS
                         && !utterance.matches(Rule::CardContext)
@@ -75,7 +86,7 @@ impl Step<'_> {
         let turn = self.state.transcript.rsplit(TURN_SEPARATOR).next()?;
         let utterance = Utterance::parse(self.language, turn);
         find_number_context(&utterance, utterance.words.len()).filter(|rule| {
-            *rule == Rule::CardContext || find_digit_runs(&utterance.words).is_empty()
+            *rule == Rule::CardContext || utterance.find_values(find_digit_runs).is_empty()
         })
     }
 

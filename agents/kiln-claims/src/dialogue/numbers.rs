@@ -51,7 +51,7 @@ impl Step<'_> {
     /// Returns whether `utterance` dictates all or part of a number that the agent takes.
     pub(super) fn apply_number(&mut self, utterance: &Utterance) -> bool {
         let partial_number = self.state.partial_number.take();
-        let runs = find_digit_runs(&utterance.words);
+        let runs = utterance.find_values(find_digit_runs);
         if runs.is_empty() {
             self.state.partial_number =
                 partial_number.filter(|_| self.state.interruption.is_some());
@@ -143,6 +143,10 @@ impl Step<'_> {
             }
             Some(Rule::PolicyContext) => (is_long || is_last).then_some(NumberKind::Policy),
             Some(Rule::ContactContext) => (is_long || is_last).then_some(NumberKind::Contact),
+            // No card number has ten digits, and the policy number is read back before it has an effect.
+            Some(Rule::CardContext) if is_whole_policy && state.phase == Phase::PolicyNumber => {
+                Some(NumberKind::Policy)
+            }
             Some(_) => None,
             None if expected_kind.is_some() && is_bare => expected_kind,
             None if is_phone_number(digits) && !is_whole_policy => Some(NumberKind::Contact),
@@ -173,7 +177,7 @@ impl Step<'_> {
             self.apply_policy_number(utterance, &number.value);
             return Some(true);
         }
-        let digit_count: usize = (find_digit_runs(&utterance.words).iter())
+        let digit_count: usize = (utterance.find_values(find_digit_runs).iter())
             .map(|run| run.value.len())
             .sum();
         let is_prefix = !utterance.words[..number.range.start]

@@ -49,6 +49,19 @@ impl Step<'_> {
                 return language.render_digits(text, &state.policy_number);
             }
             Notice::Text(text) => return language.get_text(text).into(),
+            Notice::Answer => {
+                return String::from_iter(
+                    state
+                        .questionnaire
+                        .iter()
+                        .map(|questionnaire| &*questionnaire.response),
+                );
+            }
+            Notice::ClaimNumber(index) => {
+                let claim = &state.claims[index].claim;
+                let number = claim.claim_number.as_ref().unwrap_or(&claim.claim_id);
+                (index, language.render_digits(Text::ClaimNumber, number))
+            }
             Notice::Existence(index) => {
                 return language
                     .render_text(Text::ExistingClaim, &[("loss", &state.claims[index].quote)]);
@@ -82,7 +95,10 @@ impl Step<'_> {
             &[
                 ("limit", &claim.cover.cover_limit.to_string()),
                 ("excess", &claim.cover.excess.to_string()),
-                ("currency", claim.get_currency_name()),
+                (
+                    "currency",
+                    self.language.get_currency_name(claim.get_currency()),
+                ),
             ],
         )
     }
@@ -95,7 +111,10 @@ impl Step<'_> {
                 Text::Paid,
                 &[
                     ("amount", &payment.amount.to_string()),
-                    ("currency", claim.get_currency_name()),
+                    (
+                        "currency",
+                        self.language.get_currency_name(claim.get_currency()),
+                    ),
                     ("reference", &payment.reference.to_string()),
                 ],
             );
@@ -124,6 +143,7 @@ impl Step<'_> {
                 self.serve_requests();
             }
             self.drop_requests();
+            self.send_final_answers(true);
             Reply::default()
         } else if is_referral && !is_transferring {
             // The caller's next turn gets the statements, as ones that went unheard.
@@ -155,6 +175,7 @@ impl Step<'_> {
                 ending = self.serve_requests();
             }
         }
+        self.send_final_answers(ending != Ending::Continue);
         let language = self.language;
         let mut sentences = Vec::from_iter(
             self.output
@@ -171,6 +192,9 @@ impl Step<'_> {
             Text::RequestDeferred | Text::LossDeferred => {
                 matches!(self.state.phase, Phase::PolicyNumber | Phase::Loss)
                     && ending == Ending::Continue
+            }
+            Text::QuestionFirst | Text::DateHint | Text::AmountHint | Text::ChoiceHint => {
+                self.state.phase == Phase::Question && ending == Ending::Continue
             }
             Text::Thanks | Text::PolicyHint | Text::AnswerHint => {
                 !is_waiting && ending == Ending::Continue
@@ -205,7 +229,18 @@ impl Step<'_> {
                 .filter(|notice| !self.state.notices.contains(notice));
             self.state.notices.extend(Vec::from_iter(notices.copied()));
         }
-        let reply = Reply::new(sentences.join(" ")).with_ending(ending);
+        let mut reply = Reply::new(sentences.join(" ")).with_ending(ending);
+        if let Some(transfer) = self
+            .state
+            .transfer
+            .as_ref()
+            .filter(|_| ending == Ending::Transfer)
+        {
+            reply = (transfer.desk.iter()).fold(
+                reply.with_summary(self.render_summary(&transfer.reason)),
+                Reply::transfer_to_desk,
+            );
+        }
         let reply = if is_paused {
             reply.with_reprompt_delay(PAUSE_DURATION)
         } else {
@@ -220,6 +255,22 @@ impl Step<'_> {
             AnswerKind::YesNo if remark == Some(Text::AnswerHint) => reply.expect_yes_no_or_key(),
             kind => reply.expect_answer(kind),
         }
+    }
+
+    /// Tells the desk why it gets the call, the loss, and the answers to the insurer's questions.
+    fn render_summary(&self, reason: &str) -> String {
+        let state = &*self.state;
+        let loss = (state.get_claim()).map_or(&state.submitted_description, |known| {
+            &known.claim.description
+        });
+        let answers = state
+            .questionnaire
+            .iter()
+            .flat_map(|questionnaire| &questionnaire.answers);
+        let mut parts = vec![reason.to_owned()];
+        parts.extend((!loss.is_empty()).then(|| format!("Loss: {loss}")));
+        parts.extend(answers.map(|(field, value)| format!("{field}: {value}")));
+        parts.join(". ") + "."
     }
 
     fn render_question(&self) -> (String, AnswerKind) {
@@ -246,6 +297,10 @@ impl Step<'_> {
                 let question = language.get_text(Text::ConfirmationQuestion);
                 return (format!("{statement} {question}"), AnswerKind::YesNo);
             }
+            (Phase::Question, _) => {
+                let (prompt, answer_kind) = self.render_prompt().unwrap_or_default();
+                return (prompt.into(), answer_kind);
+            }
             (Phase::PolicyNumber, _) => (Text::PolicyQuestion, AnswerKind::Digits),
             (Phase::SecurityCode, _) => (Text::CodeQuestion, AnswerKind::Digits),
             (Phase::Loss, _) => (Text::LossQuestion, AnswerKind::Description),
@@ -258,6 +313,10 @@ impl Step<'_> {
     fn attach_plan(self, mut reply: Reply) -> Reply {
         let mut closing_actions = self.build_notes(NoteKind::Detail, &self.state.transcript);
         closing_actions.extend(self.build_closing_report());
+        closing_actions.extend(self.build_field_update());
+        if self.definition.languages.len() > 1 || !self.state.language.is_empty() {
+            reply = reply.switch_language(self.language.get_tag());
+        }
         let (state, output) = (self.state, self.output);
         reply = closing_actions
             .into_iter()

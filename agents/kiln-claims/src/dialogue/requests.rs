@@ -74,8 +74,10 @@ impl Step<'_> {
             }
             Request::Note(kind, text) => self.send_note(kind, &text),
             Request::Claim(description) if state.is_policy_unchecked => {
-                self.file_report(description)
+                self.file_report(description);
+                self.start_questionnaire(None);
             }
+            Request::Questions => return self.serve_questions(),
             // The claims system may be back.
             _ if state.is_policy_unchecked && request.needs_lookup() => {
                 self.look_up_policy(None);
@@ -86,7 +88,9 @@ impl Step<'_> {
                 return Some(Phase::SecurityCode);
             }
             Request::Verification => {
-                state.remove_requests(|request| *request == Request::Status);
+                state.remove_requests(|request| {
+                    matches!(request, Request::Status | Request::ClaimNumber)
+                });
                 self.add_notice(Notice::Text(Text::NothingChanged));
             }
             Request::Cancellation(answered) => return self.serve_cancellation(&answered),
@@ -105,6 +109,12 @@ impl Step<'_> {
                 Some(index) => self.add_notice(Notice::Status(index)),
                 None => self.add_notice(Notice::Text(Text::NoClaim)),
             },
+            Request::ClaimNumber => {
+                let notice = state
+                    .claim_index
+                    .map_or(Notice::Text(Text::NoClaim), Notice::ClaimNumber);
+                self.add_notice(notice);
+            }
             Request::Payout(declined) => return self.serve_payout(&declined, previous_phase),
             Request::Repetition | Request::Transfer | Request::HangUp => return Some(Phase::Idle),
         }
@@ -189,7 +199,8 @@ impl Step<'_> {
             return None;
         } else if self.state.is_payout_blocked || self.has_other_open_action(index) {
             self.output.remark = Some(Text::NeedsPerson);
-            self.state.add_request(Request::Transfer);
+            self.state
+                .request_transfer("A person must arrange the payout", None);
             return None;
         }
         let phase = Phase::Confirmation(Confirmation::Payout(index));
@@ -228,13 +239,24 @@ impl Step<'_> {
         self.add_notice(Notice::Text(notice));
         self.state
             .remove_requests(|request| !matches!(request, Request::Cancellation(_)));
-        self.state.add_request(Request::Transfer);
+        self.state.request_transfer(
+            "The caller wants to stop a payout, which the agent cannot do",
+            None,
+        );
         None
     }
 
     /// Forgets every request, and says what was not done. Notes and reports are sent if they can be.
     pub(super) fn drop_requests(&mut self) {
-        for request in std::mem::take(&mut self.state.requests) {
+        self.drop_requests_except(|_| false);
+    }
+
+    pub(super) fn drop_requests_except(&mut self, is_kept: fn(&Request) -> bool) {
+        for request in Vec::from_iter(
+            self.state
+                .requests
+                .extract_if(.., |request| !is_kept(request)),
+        ) {
             self.report_dropped_request(&request);
         }
     }

@@ -25,7 +25,13 @@ impl Step<'_> {
         let is_usable = match (operation, result.status()) {
             (Operation::PayOffer, _) => return self.apply_payout_result(result),
             // The platform repeats these until they have an outcome.
-            (Operation::AddNote | Operation::NotifyCaller | Operation::FileReport, _) => return,
+            (
+                Operation::AddNote
+                | Operation::NotifyCaller
+                | Operation::FileReport
+                | Operation::SetFields,
+                _,
+            ) => return,
             (Operation::LookUpClaim, ActionStatus::Succeeded) => serde_json::from_str(&result.body)
                 .map(|claim| self.apply_claim_lookup(claim))
                 .is_ok(),
@@ -157,7 +163,11 @@ impl Step<'_> {
             _ if has_loss || is_ending => {}
             None => {
                 state.add_request(Request::Loss(String::new()));
-                self.output.remark = is_code_check.then_some(Text::NoClaim);
+                self.output.remark = Some(if is_code_check {
+                    Text::NoClaim
+                } else {
+                    Text::Thanks
+                });
             }
             Some(index) => {
                 if is_code_check {
@@ -234,8 +244,12 @@ impl Step<'_> {
                 return self.request_verification();
             }
         }
+        let is_new = !claim.is_existing;
         let index = self.store_claim(claim);
         (self.state.claim_index, self.output.label_claim_index) = (Some(index), Some(index));
+        if is_new {
+            self.start_questionnaire(Some(index));
+        }
     }
 
     /// Handles a claim that some caller with a withheld number has opened.
@@ -244,7 +258,8 @@ impl Step<'_> {
             return self.state.add_request(Request::Verification);
         }
         self.drop_requests();
-        self.state.add_request(Request::Transfer);
+        self.state
+            .request_transfer("The caller is not verified for the claim", None);
     }
 
     fn apply_payout_result(&mut self, result: &ActionResult) {
@@ -282,7 +297,8 @@ impl Step<'_> {
             }
             ActionStatus::Rejected => {
                 self.drop_requests();
-                self.state.add_request(Request::Transfer);
+                self.state
+                    .request_transfer("The claims system rejected the payout", None);
             }
             ActionStatus::Duplicate if was_refused => {
                 let text = format!(

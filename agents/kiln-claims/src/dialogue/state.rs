@@ -5,6 +5,7 @@ use std::mem::discriminant;
 use serde::{Deserialize, Serialize};
 
 use super::dictations::Dictations;
+use super::questionnaire::Questionnaire;
 use crate::api::{Claim, Cover, NoteKind, Operation, is_default};
 use crate::language::loss::quote_loss;
 use crate::language::{Language, Text};
@@ -64,6 +65,21 @@ pub struct State {
     /// The turn that asked for the transfer that the last reply announces.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) transfer_turn: String,
+    /// Present while a transfer is queued or announced.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) transfer: Option<Transfer>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) questionnaire: Option<Questionnaire>,
+    /// The tag of the language that the caller has asked for.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) language: String,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Transfer {
+    /// Starts the summary for the desk.
+    pub reason: String,
+    pub desk: Option<String>,
 }
 
 /// How far the caller's turns may concern a payout that another phone approved on her policy.
@@ -89,6 +105,8 @@ pub(super) enum Phase {
     Loss,
     /// Any request.
     Idle,
+    /// The answer to one of the insurer's own questions.
+    Question,
     /// A yes or a no.
     Confirmation(Confirmation),
     /// The end of the announcement that follows a yes. Until then the caller can qualify it.
@@ -130,6 +148,8 @@ pub(super) enum Request {
     Verification,
     /// Ask about each claim that may have an approval, except these.
     Cancellation(Vec<usize>),
+    /// Ask the insurer's own questions.
+    Questions,
     /// Confirm and open a claim with this description.
     Claim(String),
     Cover,
@@ -138,6 +158,7 @@ pub(super) enum Request {
     /// Confirm and store this phone number.
     Contact(String),
     Status,
+    ClaimNumber,
     /// Offer a claim other than these.
     Payout(Vec<usize>),
     /// Ask for the turn that the line lost.
@@ -150,7 +171,7 @@ impl Request {
     pub fn needs_lookup(&self) -> bool {
         matches!(
             self,
-            Self::Verification | Self::Cover | Self::Status | Self::Payout(_)
+            Self::Verification | Self::Cover | Self::Status | Self::ClaimNumber | Self::Payout(_)
         )
     }
 
@@ -160,15 +181,17 @@ impl Request {
             Self::Note(..) => 1,
             Self::Verification => 2,
             Self::Cancellation(_) => 3,
-            Self::Claim(_) => 4,
-            Self::Cover => 5,
-            Self::Loss(_) => 6,
-            Self::Contact(_) => 7,
-            Self::Status => 8,
-            Self::Payout(_) => 9,
-            Self::Repetition => 10,
-            Self::Transfer => 11,
-            Self::HangUp => 12,
+            Self::Questions => 4,
+            Self::Claim(_) => 5,
+            Self::Cover => 6,
+            Self::Loss(_) => 7,
+            Self::Contact(_) => 8,
+            Self::Status => 9,
+            Self::ClaimNumber => 10,
+            Self::Payout(_) => 11,
+            Self::Repetition => 12,
+            Self::Transfer => 13,
+            Self::HangUp => 14,
         }
     }
 }
@@ -201,6 +224,9 @@ pub(super) enum Notice {
     Status(usize),
     /// Whether the claim is paid.
     Outcome(usize),
+    ClaimNumber(usize),
+    /// [`Questionnaire::response`].
+    Answer,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -378,6 +404,17 @@ impl State {
         });
         let index = (self.requests).partition_point(|other| other.get_rank() <= request.get_rank());
         self.requests.insert(index, request);
+    }
+
+    /// Queues a transfer. One that is queued or announced keeps its reason, unless this one has a `desk`.
+    pub(super) fn request_transfer(&mut self, reason: &str, desk: Option<String>) {
+        if self.transfer.is_none() || desk.is_some() {
+            self.transfer = Some(Transfer {
+                reason: reason.into(),
+                desk,
+            });
+        }
+        self.add_request(Request::Transfer);
     }
 
     pub(super) fn remove_loss_question(&mut self) {

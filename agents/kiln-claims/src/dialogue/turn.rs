@@ -36,7 +36,11 @@ impl Step<'_> {
             (text, self.state.partial_number) = (rest, None);
         }
         let failure_count = self.state.counts.failure;
-        self.apply_turn(&Utterance::parse(self.language, text));
+        match self.output.is_language_request {
+            true if input.pending_ending() == Ending::Transfer => self.restore_ending(),
+            true => {}
+            false => self.apply_turn(&Utterance::parse(self.language, text)),
+        }
         if self.state.counts.failure == failure_count && self.state.has_policy() {
             self.state.counts.failure = 0;
         }
@@ -126,6 +130,7 @@ impl Step<'_> {
         utterance: &Utterance,
     ) {
         let intents = self.interpret_turn(utterance);
+        self.close_last_answer();
         self.state.counts.unclear_answer = 0;
         self.state.phase = Phase::Idle;
         match answer {
@@ -189,7 +194,9 @@ impl Step<'_> {
         if input.has_gap {
             return self.apply_fragment(intents, utterance, text);
         }
-        if is_transfer_due && intents.is_empty() {
+        let is_answer = self.apply_answer(&mut intents, utterance);
+        // A correction withdraws the transfer that its answer had caused.
+        if is_transfer_due && intents.is_empty() && (!is_answer || self.state.transfer.is_some()) {
             intents.push(Intent::Transfer);
         }
         self.state
@@ -198,6 +205,14 @@ impl Step<'_> {
             self.drop_requests();
         }
         self.apply_intents(&intents, utterance, text);
+        let is_number_named =
+            || utterance.matches(Rule::PolicyContext) || utterance.matches(Rule::ContactContext);
+        if (is_answer || self.state.phase == Phase::Question)
+            && self.state.partial_number.is_none()
+            && !is_number_named()
+        {
+            return false;
+        }
         let has_number = !intents.contains(&Intent::Transfer) && self.apply_number(utterance);
         if has_number {
             self.state
@@ -221,6 +236,11 @@ impl Step<'_> {
                 || utterance.matches(Rule::LeadingNo))
     }
 
+    pub(super) fn is_continuation(&self) -> bool {
+        (self.input.heard.iter())
+            .all(|reply| reply.heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION)
+    }
+
     /// Returns whether `text` continues a turn that asked for a person only because it was cut off.
     fn is_transfer_retracted(&mut self, text: &str) -> bool {
         let start = std::mem::take(&mut self.state.transfer_turn);
@@ -228,8 +248,7 @@ impl Step<'_> {
             let utterance = Utterance::parse(self.language, text);
             self.interpret_turn(&utterance).contains(&Intent::Transfer)
         };
-        (self.input.heard.iter())
-            .all(|reply| reply.heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION)
+        self.is_continuation()
             && asks_for_person(&start)
             && !asks_for_person(&format!("{start} {text}"))
     }
@@ -251,7 +270,9 @@ impl Step<'_> {
     /// Applies a turn of which the line lost a part. A short gap hides a word at most, which can do
     /// no harm to a lookup, a detail or anything that the caller must confirm.
     fn apply_fragment(&mut self, intents: Vec<Intent>, utterance: &Utterance, text: &str) -> bool {
-        use Intent::{ClaimReference, Cover, Loss, Note, Payout, Question, Status, Timing};
+        use Intent::{
+            ClaimNumber, ClaimReference, Cover, Loss, Note, Payout, Question, Status, Timing,
+        };
         let is_detail = matches!(self.state.phase, Phase::Idle | Phase::Result(_))
             && (self.state.claim_index.is_some() || self.state.is_policy_unchecked)
             && self.output.withdrawn_claim_index.is_none()
@@ -263,6 +284,7 @@ impl Step<'_> {
                     Loss(_)
                         | ClaimReference(_)
                         | Status
+                        | ClaimNumber
                         | Timing
                         | Cover
                         | Payout
@@ -311,7 +333,7 @@ impl Step<'_> {
         let is_no = is_small_talk && utterance.matches(Rule::LeadingNo);
         let idle_question = self.language.get_text(Text::IdleQuestion);
         match state.phase {
-            Phase::Hold(_) | Phase::Result(_) => {}
+            Phase::Hold(_) | Phase::Result(_) | Phase::Question => {}
             Phase::Confirmation(confirmation) => {
                 if let (Confirmation::Claim, Some(Request::Claim(description)), false) =
                     (confirmation, state.requests.first_mut(), is_small_talk)

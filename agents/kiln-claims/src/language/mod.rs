@@ -1,17 +1,22 @@
 //! The agent's sentences and grammar, and what it reads from a transcript without an interpreter.
 
+mod file;
 pub(crate) mod loss;
 pub(crate) mod number;
+mod readings;
 mod utterance;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
 
-use kiln_agent::pattern::{Pattern, parse_rules};
-use kiln_consent::{GrammarError, fill_placeholders};
+use kiln_agent::pattern::Pattern;
+use kiln_agent::spoken::Currency;
+use kiln_agent::{Consent, Prompts, Template};
+use kiln_consent::fill_placeholders;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::file::LanguageSources;
 pub use self::utterance::Utterance;
+use crate::Definition;
 
 /// Defines an enum whose variants are the entries of a file, under their names in snake case.
 macro_rules! define_keys {
@@ -22,10 +27,10 @@ macro_rules! define_keys {
         pub(crate) enum $name { $($variant),* }
 
         impl $name {
-            fn iter_names() -> impl Iterator<Item = String> {
-                [$(Self::$variant),*].into_iter().map(|key| {
-                    serde_json::json!(key).as_str().expect("a variant is a string").to_owned()
-                })
+            const ALL: &[Self] = &[$(Self::$variant),*];
+
+            fn get_name(self) -> String {
+                serde_json::json!(self).as_str().expect("a variant is a string").to_owned()
             }
         }
     };
@@ -42,13 +47,14 @@ define_keys! {
     ClaimRequest FirstClaim SecondClaim ThirdClaim LastClaim OtherClaim ClaimMention FollowUp
     Status Timing Cover Payout Refusal OfferRefusal ApprovalMention Dispute OfferDispute BankChange OtherHolder ClaimWithdrawal
     OtherPolicy OtherService NoteRequest Question Transfer TransferRefusal Goodbye Repeat Wait
-    Identity Recording Emergency SafeWord LossSubject Person
+    Identity Recording Emergency SafeWord LossSubject Person LastDigits ClaimNumberRequest LanguageRequest
+    AnswerYes AnswerNo StatementYes StatementNo NoAnswer AnswerPadding ValueQualifier AnswerCorrection AnswerRevision AnswerDenial
 }
 
 define_keys! {
     /// A template.
     Text:
-    DigitNames ListSeparator YesWord UnknownWord Introduction EmergencyNumber SafetyAdvice Referral ReferralPause Acknowledgement Pause
+    DigitNames MonthNames CurrencyNames DecimalSeparator ListSeparator YesWord NoWord LanguageOffer UnknownWord Introduction EmergencyNumber SafetyAdvice Referral ReferralPause Acknowledgement Pause
     Transfer Goodbye
     PolicyQuestion PartialPolicyQuestion PartialNumberQuestion CodeQuestion LossQuestion
     RepeatQuestion IdleQuestion
@@ -61,76 +67,93 @@ define_keys! {
     NothingChanged NoClaim PolicyUnchecked ReportFiled SystemUnavailable LineFault
     Thanks DetailNoted DetailNotedWithOptions DetailOnlyNoted VoiceHint FragmentNoted QuestionNoted RequestDeferred LossDeferred AnswerHint KeypadHint
     PolicyHint Listening Unintelligible InvalidPolicyNumber InvalidContactNumber CodeRejected
-    Identity OtherService NeedsPerson Stalled
+    Identity OtherService NeedsPerson Stalled ClaimNumber
+    DateNoted AmountNoted AnswerSkipped QuestionFirst DateHint AmountHint ChoiceHint
     OfferInstruction OfferTerms OfferAnnouncement OfferCancelled EarlierOfferCancelled
     CancellationUnconfirmed OfferDeferred OfferDuplicate
 }
 
-/// The templates or the grammar are invalid.
-#[derive(Debug, thiserror::Error)]
-pub enum LanguageError {
-    /// The templates are not a TOML table of strings.
-    #[error("invalid templates: {0}")]
-    Templates(#[from] toml::de::Error),
-    /// The grammar does not parse.
-    #[error(transparent)]
-    Grammar(#[from] GrammarError),
-    /// A required template or rule is absent.
-    #[error("the {0} `{1}` is missing")]
-    Missing(&'static str, String),
-    /// The agent has no template with this name.
-    #[error("unknown template `{0}`")]
-    UnknownTemplate(String),
-}
+/// The platform's sentences that the agent's own templates replace. A file's `consent` table has the others.
+const OFFER_TEMPLATES: [(Template, Text); 10] = [
+    (Template::Instruction, Text::OfferInstruction),
+    (Template::Terms, Text::OfferTerms),
+    (Template::Announcement, Text::OfferAnnouncement),
+    (Template::Succeeded, Text::Paid),
+    (Template::Rejected, Text::NotPaid),
+    (Template::Unconfirmed, Text::PaymentUnconfirmed),
+    (Template::Cancelled, Text::OfferCancelled),
+    (
+        Template::CancellationUnconfirmed,
+        Text::CancellationUnconfirmed,
+    ),
+    (Template::Deferred, Text::OfferDeferred),
+    (Template::Duplicate, Text::OfferDuplicate),
+];
 
-/// The templates and the grammar of one language.
+/// The templates, grammars and word lists of one language.
 #[derive(Debug)]
-pub struct Language {
+pub(crate) struct Language {
     /// Indexed by [`Text`].
     templates: Vec<String>,
     /// Indexed by [`Rule`].
-    patterns: Vec<Arc<Pattern>>,
+    patterns: Vec<Pattern>,
+    /// Without a greeting.
+    prompts: Prompts,
+    consent_templates: BTreeMap<String, String>,
+    consent_grammar: Option<String>,
+    /// English has none.
+    readings: Option<readings::Readings>,
 }
 
 impl Language {
-    /// Returns the built-in language.
-    pub fn get_english() -> &'static Self {
-        static ENGLISH: LazyLock<Language> = LazyLock::new(|| {
-            Language::parse(
-                include_str!("english.toml"),
-                include_str!("english.grammar"),
-            )
-            .expect("the built-in language is valid")
-        });
-        &ENGLISH
+    pub(crate) fn get_english() -> &'static Self {
+        &Definition::get_default().languages[0]
     }
 
-    /// Parses files with the entries of `english.toml` and `english.grammar`.
-    pub fn parse(templates: &str, grammar: &str) -> Result<Self, LanguageError> {
-        let mut texts: BTreeMap<String, String> = toml::from_str(templates)?;
-        let templates = Text::iter_names()
-            .map(|name| {
-                texts
-                    .remove(&name)
-                    .ok_or(LanguageError::Missing("template", name))
-            })
-            .collect::<Result<_, _>>()?;
-        if let Some((name, _)) = texts.pop_first() {
-            return Err(LanguageError::UnknownTemplate(name));
-        }
-        let rules = parse_rules(grammar, |word| vec![word.into()])?;
-        let patterns = Rule::iter_names()
-            .map(|name| {
-                rules
-                    .get(&*name)
-                    .cloned()
-                    .ok_or(LanguageError::Missing("rule", name))
-            })
-            .collect::<Result<_, _>>()?;
-        Ok(Self {
-            templates,
-            patterns,
-        })
+    pub(crate) fn get_tag(&self) -> &str {
+        &self.prompts.language
+    }
+
+    pub(crate) fn get_prompts(&self) -> &Prompts {
+        &self.prompts
+    }
+
+    pub(crate) fn iter_templates(&self) -> impl Iterator<Item = &str> {
+        (self.templates.iter().chain(self.consent_templates.values())).map(String::as_str)
+    }
+
+    /// Returns the word at `index` of a template that is a list.
+    pub(crate) fn get_word(&self, text: Text, index: usize) -> &str {
+        self.get_text(text)
+            .split_whitespace()
+            .nth(index)
+            .unwrap_or_default()
+    }
+
+    pub(crate) fn get_currency_name(&self, currency: Currency) -> &str {
+        self.get_word(Text::CurrencyNames, currency as usize)
+    }
+
+    fn render_consent_templates(&self, currency: Currency) -> BTreeMap<String, String> {
+        let values = [
+            ("currency", self.get_currency_name(currency)),
+            ("reference", "{result.reference}"),
+        ];
+        let own = OFFER_TEMPLATES
+            .map(|(template, text)| (template.get_name().into(), self.render_text(text, &values)));
+        self.consent_templates
+            .clone()
+            .into_iter()
+            .chain(own)
+            .collect()
+    }
+
+    /// Builds what the platform says and accepts for an offer in `currency`.
+    pub(crate) fn build_consent(&self, currency: Currency) -> Consent {
+        let consent = Consent::from_templates(self.render_consent_templates(currency));
+        self.consent_grammar
+            .iter()
+            .fold(consent, Consent::with_grammar)
     }
 
     pub(crate) fn get_text(&self, text: Text) -> &str {
@@ -147,11 +170,16 @@ impl Language {
         fill_placeholders(template, find_value).unwrap_or_else(|| template.into())
     }
 
-    /// Converts "405" to "four zero five", so that synthesis reads each digit.
+    /// Converts "4-0b" to "four zero B", so that synthesis reads each digit and letter.
     pub(crate) fn spell_digits(&self, digits: &str) -> String {
-        let names = Vec::from_iter(self.get_text(Text::DigitNames).split(' '));
-        let find_name = |digit: char| names.get(digit.to_digit(10)? as usize).copied();
-        Vec::from_iter(digits.chars().filter_map(find_name)).join(" ")
+        let characters = digits
+            .chars()
+            .filter(|character| character.is_alphanumeric());
+        let names = characters.map(|character| match character.to_digit(10) {
+            Some(digit) => self.get_word(Text::DigitNames, digit as usize).into(),
+            None => character.to_uppercase().to_string(),
+        });
+        Vec::<String>::from_iter(names).join(" ")
     }
 
     /// Renders a template whose one placeholder is `{digits}`.

@@ -32,7 +32,7 @@ pub(crate) fn find_dictation(
     };
     let mut numbers: Vec<Match<String>> = Vec::new();
     let mut has_unknown_digit = false;
-    let runs = find_digit_runs(words);
+    let runs = utterance.find_values(find_digit_runs);
     let last_run_end = runs.last()?.range.end;
     // Part of a garbled number is no correction of the last one.
     let is_intact = utterance.count_unknown_words() == 0
@@ -44,9 +44,7 @@ pub(crate) fn find_dictation(
     {
         remove_interjection(&mut digits, &words[range.clone()]);
         let separator = numbers.last().map_or(0, |number| number.range.end)..range.start;
-        let names_last_digits = words[separator.clone()]
-            .iter()
-            .any(|word| word == "last" || word == "ends");
+        let names_last_digits = utterance.matches_in(Rule::LastDigits, separator.clone());
         let is_correction =
             names_last_digits || utterance.matches_in(Rule::CorrectionMarker, separator.clone());
         if numbers.is_empty() || !is_padding(separator.clone()) {
@@ -189,7 +187,7 @@ mod tests {
             ("", "sorry two rooms flooded", None),
             ("", "that's the one", None),
         ] {
-            let utterance = Utterance::parse(crate::Language::get_english(), text);
+            let utterance = Utterance::parse(crate::language::Language::get_english(), text);
             let number = find_dictation(&utterance, partial_number, "9999999999");
             assert_eq!(
                 number.map(|number| number.value).as_deref(),

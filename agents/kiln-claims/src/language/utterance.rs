@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use kiln_agent::pattern::{Input, MAX_WORD_COUNT, Pattern};
-use kiln_agent::spoken::{append_words, find_digit_runs};
+use kiln_agent::spoken::{Match, append_words, find_digit_runs};
 use kiln_protocol::UNKNOWN_WORD;
 
-use super::{Language, Rule};
+use super::{Language, Rule, Text};
 
 /// A longer turn is matched in overlapping windows, each with a placeholder word at its cut ends.
 const WINDOW_WORDS: usize = MAX_WORD_COUNT - 2;
@@ -58,6 +58,18 @@ impl<'a> Utterance<'a> {
         &self.words
     }
 
+    /// Applies one of the parsers of `kiln_agent::spoken`, in the utterance's language.
+    pub(crate) fn find_values<T>(&self, find: fn(&[String]) -> Vec<Match<T>>) -> Vec<Match<T>> {
+        match &self.language.readings {
+            None => find(&self.words),
+            Some(readings) => readings.find_values(
+                &self.words,
+                self.language.get_text(Text::DecimalSeparator) == ",",
+                find,
+            ),
+        }
+    }
+
     fn get_pattern(&self, rule: Rule) -> &Pattern {
         &self.language.patterns[rule as usize]
     }
@@ -103,7 +115,7 @@ impl<'a> Utterance<'a> {
     /// Counts the recognized words that are neither digits nor inside a match of `rules`.
     pub(crate) fn count_unmatched_words(&self, rules: &[Rule]) -> usize {
         let mut is_matched = self.mark_matches(rules);
-        for run in find_digit_runs(&self.words) {
+        for run in self.find_values(find_digit_runs) {
             is_matched[run.range].fill(true);
         }
         is_matched.iter().filter(|is_matched| !**is_matched).count()

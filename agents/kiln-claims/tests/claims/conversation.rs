@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use kiln_agent::{
-    ActionResult, ActionStatus, Dialogue, Ending, Plan, StepInput, ToolCall, ToolOutcome, Trigger,
+    ActionResult, ActionStatus, AnyAgent, Dialogue, Ending, Plan, StepInput, ToolCall, ToolOutcome,
+    Trigger,
 };
 use kiln_claims::tools::{build_request, parse_response};
 use kiln_claims::{HeardReply, KinrossAgent, Question, StandIn, classify_reply};
@@ -13,6 +14,7 @@ use kiln_protocol::dialogue::{self, ActionId};
 pub const POLICY_WORDS: &str = "four one five five five zero one two three four";
 
 pub struct Conversation {
+    pub agent: AnyAgent,
     pub stand_in: StandIn,
     pub caller_number: &'static str,
     /// The business key of every cancellation so far.
@@ -33,6 +35,7 @@ pub struct Conversation {
 impl Conversation {
     pub fn new() -> Self {
         Self {
+            agent: AnyAgent::from_synchronous(KinrossAgent),
             stand_in: StandIn::default(),
             caller_number: "+441632960001",
             cancelled_keys: Vec::new(),
@@ -229,7 +232,7 @@ impl Conversation {
             trigger: trigger.into(),
             ..std::mem::take(&mut self.input)
         };
-        let mut output = KinrossAgent.run_step(&input).unwrap();
+        let mut output = Dialogue::run_step(&self.agent, &input).unwrap();
         for result in &input.results {
             output.reply = format!("{} {}", result.spoken_text(), output.reply)
                 .trim()
@@ -275,6 +278,7 @@ impl Conversation {
         assert!(
             input.is_closing()
                 || heard.question.is_some()
+                || output.reply.ends_with('?')
                 || heard.is_call_ending
                 || self.plan.is_provisional()
                 || self.plan.reprompt_delay_ms.is_some()

@@ -2,7 +2,7 @@
 //! `conversations/` has the cases that text alone can express.
 
 use kiln_agent::{ActionStatus, Ending, Trigger};
-use kiln_claims::{Language, LanguageError, Question};
+use kiln_claims::Question;
 use rand::prelude::*;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
@@ -353,24 +353,6 @@ fn claims_system_without_a_list_of_claims_gets_no_duplicate() {
     );
     let call = call.play_turns(&["no"]).hear_offer();
     assert!(call.is_offering() && call.count_facts("claim") == 1);
-}
-
-#[test]
-fn language_files_with_a_missing_or_unknown_entry_are_refused() {
-    let templates = include_str!("../../src/language/english.toml");
-    let grammar = include_str!("../../src/language/english.grammar");
-    let get_error =
-        |templates: &str, grammar: &str| Language::parse(templates, grammar).unwrap_err();
-    assert!(matches!(
-        get_error("", grammar),
-        LanguageError::Missing("template", _)
-    ));
-    assert!(matches!(
-        get_error(templates, ""),
-        LanguageError::Missing("rule", _)
-    ));
-    let error = get_error(&format!("{templates}\ngreting = 'Hi'"), grammar);
-    assert_eq!(error.to_string(), "unknown template `greting`");
 }
 
 #[test]

@@ -241,9 +241,12 @@ async fn list_broken_rules(is_faulty: bool) -> Vec<&'static str> {
             security_code: Some("577039".into()),
         },
         superseded_offer: claim.offer,
+        fields: [("is_habitable".into(), false.into())]
+            .into_iter()
+            .collect(),
     };
     let results = run_checks(&ClaimsClient::new(&url, None).unwrap(), &fixture).await;
-    assert_eq!(results.len(), 11);
+    assert_eq!(results.len(), 12);
     results
         .into_iter()
         .filter_map(|result| result.failure.map(|_| result.rule))

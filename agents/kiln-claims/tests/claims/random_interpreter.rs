@@ -1,16 +1,26 @@
 //! An interpreter that returns random intents causes nothing that a truthful caller does not want.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use kiln_agent::{AnyAgent, Ending};
 use kiln_claims::api::NoteKind;
 use kiln_claims::caller::CallerFacts;
 use kiln_claims::interpreter::{Context, GrammarInterpreter, Intent, Interpreter, Utterance};
-use kiln_claims::{ClaimsAgent, KinrossAgent, Language, StandIn, classify_reply};
+use kiln_claims::{ClaimsAgent, Definition, KinrossAgent, StandIn, classify_reply};
 use kiln_text::{Conversation, Event, Turn};
 use rand::prelude::*;
 
+use crate::definitions::load_definition;
+
+/// Every second one has [`QUESTIONS`].
 const CONVERSATION_COUNT: u64 = 10_000;
+/// She answers the first with a yes, which must never count for a confirmation.
+const QUESTIONS: &str = r#"
+    question = [
+        { field = "is_habitable", prompt = "Can you still live there?", type = "yes_no", on.no.transfer = "housing" },
+        { field = "items", prompt = "Which things are affected?", type = "text" },
+    ]
+"#;
 const POLICY_NUMBER: &str = "4821930775";
 const CALLER_NUMBER: &str = "+15550100142";
 const LOSSES: [&str; 2] = ["a pipe burst in my kitchen", "my bike was stolen"];
@@ -64,6 +74,7 @@ impl Interpreter for RandomInterpreter {
             Refusal,
         ];
         let others = [
+            ClaimNumber,
             Timing,
             Cover,
             Objection(*kinds.choose(rng).unwrap()),
@@ -132,6 +143,9 @@ fn draw_turn(rng: &mut SmallRng, facts: &CallerFacts, conversation: &Conversatio
         Some(_) if rng.random_bool(0.3) => {
             format!("{} yes", ["[gap]", "[after 2]"].choose(rng).unwrap())
         }
+        None if text.ends_with("live there? ") && rng.random_bool(0.8) => {
+            ["yes", "yes", "yes", "no"].choose(rng).unwrap().to_string()
+        }
         _ if facts.wants_cancellation && rng.random_bool(0.2) => "cancel the payout".into(),
         _ => FREE_TURNS.choose(rng).unwrap().to_string(),
     };
@@ -139,7 +153,7 @@ fn draw_turn(rng: &mut SmallRng, facts: &CallerFacts, conversation: &Conversatio
 }
 
 /// Returns the numbers of claims, payouts, cancellations, contact numbers and disclosures, all of them right.
-async fn run_conversation(seed: u64) -> [usize; 5] {
+async fn run_conversation(seed: u64, definition: &Arc<Definition>) -> [usize; 5] {
     let (mut rng, system) = (SmallRng::seed_from_u64(seed), StandIn::build_test_system());
     let mut other = Conversation::start(
         AnyAgent::from_synchronous(KinrossAgent),
@@ -156,7 +170,7 @@ async fn run_conversation(seed: u64) -> [usize; 5] {
         error_probability: *[0.3, 1.0].choose(&mut rng).unwrap(),
     };
     let agent = AnyAgent::from_synchronous(ClaimsAgent {
-        language: Language::get_english(),
+        definition: Arc::clone(definition),
         interpreter,
     });
     let mut conversation = Conversation::start(agent, system.toolbox.clone(), CALLER_NUMBER);
@@ -233,9 +247,16 @@ async fn run_conversation(seed: u64) -> [usize; 5] {
 
 #[tokio::test]
 async fn random_intents_cause_no_wrong_consequence() {
+    let definitions = [
+        Arc::clone(Definition::get_default()),
+        load_definition(QUESTIONS).unwrap(),
+    ];
     let mut totals = [0; 5];
     for seed in 0..CONVERSATION_COUNT {
-        for (total, count) in totals.iter_mut().zip(run_conversation(seed).await) {
+        for (total, count) in totals
+            .iter_mut()
+            .zip(run_conversation(seed, &definitions[seed as usize % 2]).await)
+        {
             *total += count;
         }
     }

@@ -20,7 +20,7 @@ mod words;
 
 use std::ops::Range;
 
-pub use self::word_lists::build_english_word_lists;
+pub use self::word_lists::{WordListTexts, build_english_word_lists};
 pub use amount::{Amount, Currency, find_amounts};
 pub use date::{SpokenDate, find_dates};
 pub use digits::{find_digit_runs, spell_digits};

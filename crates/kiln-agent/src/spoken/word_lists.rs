@@ -1,57 +1,57 @@
-//! General English word lists for the turn policy.
+//! The turn policy's word lists, as a file has them.
 
 use kiln_protocol::worker::WordLists;
+use serde::Deserialize;
+
+/// The keys of `english_word_lists.toml`. Each is a list of words, separated by spaces.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WordListTexts {
+    determiners: String,
+    connectives: String,
+    subjects: String,
+    subordinators: String,
+    auxiliaries: String,
+    prepositions: String,
+    polar_answers: String,
+    backchannels: String,
+    one_digit: String,
+    two_digits: String,
+    tens: String,
+    date_prefixes: String,
+}
 
 fn split_list(words: &str) -> Vec<String> {
-    words.split_whitespace().map(String::from).collect()
+    words.split_whitespace().map(str::to_lowercase).collect()
+}
+
+impl From<WordListTexts> for WordLists {
+    /// Builds lists in which a number may have any length.
+    fn from(texts: WordListTexts) -> Self {
+        Self {
+            determiners: split_list(&texts.determiners),
+            connectives: split_list(&texts.connectives),
+            subjects: split_list(&texts.subjects),
+            subordinators: split_list(&texts.subordinators),
+            auxiliaries: split_list(&texts.auxiliaries),
+            prepositions: split_list(&texts.prepositions),
+            polar_answers: split_list(&texts.polar_answers),
+            backchannels: split_list(&texts.backchannels),
+            digit_counts: [(&texts.one_digit, 1), (&texts.two_digits, 2)]
+                .into_iter()
+                .flat_map(|(words, count)| {
+                    split_list(words).into_iter().map(move |word| (word, count))
+                })
+                .collect(),
+            tens: split_list(&texts.tens),
+            date_prefixes: split_list(&texts.date_prefixes),
+            number_length: 0,
+        }
+    }
 }
 
 /// Returns lists for English in which a number may have any length.
 pub fn build_english_word_lists() -> WordLists {
-    let digit_words = [
-        (
-            "zero oh nought one two three four five six seven eight nine double",
-            1,
-        ),
-        (
-            "ten eleven twelve thirteen fourteen fifteen sixteen seventeen eighteen nineteen triple",
-            2,
-        ),
-    ];
-    WordLists {
-        determiners: split_list("a an the my your our their its every"),
-        connectives: split_list("and or but because um uh er erm"),
-        subjects: split_list(
-            "i we he she they i'm i've i'd i'll we're we've we'd we'll they're they've you're \
-             you've he's she's",
-        ),
-        subordinators: split_list(
-            "it's that's there's what's if although unless whether until than which whose nor \
-             into onto during between among toward towards upon via per as very quite just",
-        ),
-        auxiliaries: split_list(
-            "is are was were am be been being has have had do does did will would can could \
-             should may might must don't doesn't didn't can't isn't wasn't won't haven't not \
-             when where what who why how while so also some any his shall aren't weren't hasn't \
-             hadn't couldn't wouldn't shouldn't both each several many few another such",
-        ),
-        prepositions: split_list(
-            "of to in on at for with from by about under through after before since without \
-             behind near across against along beside beneath beyond within",
-        ),
-        polar_answers: split_list(
-            "yes yeah yep no nope correct incorrect right wrong sure okay ok exactly absolutely \
-             agree accept approve confirm fine please thanks ahead",
-        ),
-        backchannels: split_list("mm-hmm mm-hm mhm mmhmm uh-huh mm hmm"),
-        digit_counts: digit_words
-            .into_iter()
-            .flat_map(|(words, count)| split_list(words).into_iter().map(move |word| (word, count)))
-            .collect(),
-        tens: split_list("twenty thirty forty fifty sixty seventy eighty ninety"),
-        date_prefixes: split_list(
-            "january february march april june july august september october november december",
-        ),
-        number_length: 0,
-    }
+    let texts = toml::from_str::<WordListTexts>(include_str!("english_word_lists.toml"));
+    texts.expect("the built-in lists are valid").into()
 }

@@ -12,7 +12,8 @@ use crate::session::Session;
 fn start_reply(has_long_fence: bool) -> Session {
     let mut session = Session::start_with_open_claim();
     session.host.context.has_long_fence = has_long_fence;
-    session.say_sentence("the floor is warped");
+    // The safety advice makes the reply longer than the lead.
+    session.say_sentence("my knee is sore");
     session.wait_for_agent();
     session.send_silence(600);
     session

@@ -161,7 +161,7 @@ fn announced_action_runs_after_a_hang_up_unless_the_caller_may_have_objected() {
 #[test]
 fn hang_up_after_a_continued_turn_applies_its_first_part_once() {
     let mut session = Session::start_with_open_claim();
-    session.say_sentence("the wall fell");
+    session.say_sentence("my husband fell");
     session.wait_for_agent();
     let first_state = session.get_last_turn().plan.next_state.clone();
     session.inject_fault(has_plan, u32::MAX, Delivery::Drop);

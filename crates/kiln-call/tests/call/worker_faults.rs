@@ -62,7 +62,8 @@ fn clause_whose_audio_contradicts_its_marks_plays_again_in_full() {
         for request_index in 0..2 {
             let mut session = Session::start_with_open_claim();
             rewrite_chunks(&mut session, request_index..request_index + 1, fault);
-            session.say_sentence("the floor is warped");
+            // The safety advice gives the reply a second clause.
+            session.say_sentence("my knee is sore");
             let (start, record_count) = (session.get_time(), session.host.records.len());
             session.wait_for_words("Anything else?");
             session.send_silence(4_000);

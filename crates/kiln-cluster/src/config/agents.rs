@@ -17,6 +17,8 @@ pub struct AgentSection {
     /// The settings of the agent's own tools.
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub settings: Table,
+    /// The BCP 47 tag of the language in which its calls start.
+    pub language: Option<String>,
     /// Defines the agent without code.
     pub language_model: Option<Table>,
 }

@@ -96,6 +96,15 @@ impl ClusterConfig {
             kind == NodeKind::Gateway && self.settings.overflow.contains_key("callback");
         table
             .retain(|key, _| is_read_at_startup(kind, key) || stores_callbacks && key == "archive");
+        let dialogue = match kind {
+            // It holds the fixed prompts of each language.
+            NodeKind::Controller => self.settings.claims.language.clone(),
+            NodeKind::Worker {
+                stage: Stage::Reasoning,
+            } => self.settings.claims.build_dialogue_table(),
+            _ => Table::new(),
+        };
+        table.extend((!dialogue.is_empty()).then(|| ("claims".into(), dialogue.into())));
         let mut hasher = self.hash_settings(&table);
         if is_read_at_startup(kind, "claims") {
             hasher.update(&self.settings.get_claims_concurrency_limit().to_le_bytes());

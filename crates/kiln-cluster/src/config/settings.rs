@@ -62,7 +62,7 @@ pub enum ModelKind {
     Speech,
 }
 
-/// Where tool workers find the claims system.
+/// Where tool workers find the claims system, and what the claims agent asks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClaimsEndpoint {
@@ -72,6 +72,23 @@ pub struct ClaimsEndpoint {
     pub token: Option<String>,
     /// The limit on concurrent requests. Defaults to the stand-in server's, or a tenth of `calls`.
     pub max_in_flight: Option<u32>,
+    /// The insurer's own questions.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub question: Vec<Table>,
+    /// The files of each language, by its tag.
+    #[serde(skip_serializing_if = "Table::is_empty")]
+    pub language: Table,
+    /// The zone in which callers say "yesterday".
+    pub time_zone: Option<String>,
+}
+
+impl ClaimsEndpoint {
+    /// Returns the keys that the dialogue reads, unlike the tools.
+    pub fn build_dialogue_table(&self) -> Table {
+        let mut table = Table::try_from(self).expect("every field has a TOML value");
+        table.retain(|key, _| !["url", "token", "max_in_flight"].contains(&key));
+        table
+    }
 }
 
 impl SharedSettings {

@@ -27,6 +27,18 @@ pub(crate) struct Arguments {
     /// An unpaid offer that a later one has replaced
     #[arg(long, value_name = "ID=AMOUNT", value_parser = parse_offer)]
     superseded_offer: Option<Offer>,
+    /// An answer to one of your `[[claims.question]]` tables, such as is_habitable=false; repeatable
+    #[arg(long = "field", value_name = "NAME=VALUE", value_parser = parse_field)]
+    fields: Vec<(String, serde_json::Value)>,
+}
+
+/// A value that is not JSON is a string.
+fn parse_field(text: &str) -> Result<(String, serde_json::Value), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+    Ok((
+        name.into(),
+        serde_json::from_str(value).unwrap_or(value.into()),
+    ))
 }
 
 fn parse_offer(text: &str) -> Result<Offer, &'static str> {
@@ -48,6 +60,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         caller_number,
         security_code,
         superseded_offer,
+        fields,
     } = arguments;
     let client = ClaimsClient::new(&test_system, token)?;
     let fixture = Fixture {
@@ -57,6 +70,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             security_code,
         },
         superseded_offer,
+        fields: fields.into_iter().collect(),
     };
     let results = tokio::runtime::Runtime::new()?.block_on(run_checks(&client, &fixture));
     for result in &results {
@@ -70,6 +84,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     if fixture.superseded_offer.is_none() {
         println!("skipped  a superseded offer is rejected: needs --superseded-offer");
+    }
+    if fixture.fields.is_empty() {
+        println!("skipped  fields are stored: needs --field");
     }
     Ok(ExitCode::from(u8::from(
         results.iter().any(|result| result.failure.is_some()),

@@ -1,10 +1,10 @@
 //! `kiln chat` and `kiln eval`: an agent as text, without a cluster.
 
 use std::io::{IsTerminal, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kiln_agent::{AnyAgent, Ending};
 use kiln_cluster::ClusterConfig;
 use kiln_protocol::DEFAULT_AGENT;
@@ -16,12 +16,15 @@ use crate::nodes::agents;
 
 #[derive(clap::Args)]
 struct AgentArguments {
-    /// A cluster file. The agent then calls the real tools that it configures
+    /// A cluster file, or a part of one. The agent calls the real tools, if the file has hosts, pools or `claims.url`
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// The agent's name in that file
     #[arg(long, value_name = "NAME", default_value = DEFAULT_AGENT, requires = "config")]
     agent: String,
+    /// Uses the stand-in system in this process instead of that file's real tools
+    #[arg(long, requires = "config")]
+    stand_in: bool,
 }
 
 #[derive(clap::Args)]
@@ -44,22 +47,40 @@ pub(crate) struct EvalArguments {
 
 type SystemBuilder<'a> = Box<dyn Fn() -> Result<TestSystem> + 'a>;
 
+/// Returns whether the file has only settings to add to a cluster file.
+fn is_fragment(config: &ClusterConfig) -> bool {
+    config.topology.iter_nodes().next().is_none()
+        && config.settings.pools.is_empty()
+        && config.settings.claims.url.is_none()
+}
+
+fn load_config(path: &Path) -> Result<ClusterConfig> {
+    let config = ClusterConfig::load_unchecked(path)?;
+    if !is_fragment(&config) {
+        config.validate()?;
+    }
+    Ok(config)
+}
+
 impl AgentArguments {
     fn load_agent<'a>(
         &self,
         mut application: Application<'a>,
     ) -> Result<(AnyAgent, SystemBuilder<'a>)> {
-        let config = self
-            .config
-            .as_deref()
-            .map(|path| ClusterConfig::load(path, &[]))
-            .transpose()?;
-        let name = self.agent.clone();
+        let config = self.config.as_deref().map(load_config).transpose()?;
+        let (name, mut agent) = (self.agent.clone(), application.agent.clone());
         if let Some(config) = &config {
             agents::ensure_agent_exists(config, &name)?;
             application = agents::load_language_model(config, &name)?.unwrap_or(application);
+            agent = application.load_agent(config, &name)?;
         }
-        let agent = application.agent.clone();
+        let has_stand_in = application.build_test_system.is_some();
+        ensure!(
+            has_stand_in || !self.stand_in,
+            "--stand-in: the agent `{name}` has no stand-in system"
+        );
+        let config =
+            config.filter(|config| !(self.stand_in || (has_stand_in && is_fragment(config))));
         Ok((
             agent,
             Box::new(move || match (&config, application.build_test_system) {

@@ -109,11 +109,12 @@ fn spawn_worker(
     let toolbox = (stage == Stage::Tool)
         .then(|| build_toolbox(&config, name, application))
         .transpose()?;
+    let agent = application.load_agent(&config, name)?;
     let settings = kiln_worker::Settings {
-        agent: Some(application.agent.build_description(name)),
+        agent: Some(agent.build_description(name)),
         ..Default::default()
     };
-    let (agent, capacity) = (application.agent.clone(), application.capacity.clone());
+    let capacity = application.capacity.clone();
     if let Some(capacity) = capacity
         .as_ref()
         .filter(|_| !config.settings.pools.is_empty())
@@ -202,6 +203,9 @@ pub(crate) fn load_language_model(
 }
 
 pub(super) fn check_settings(config: &ClusterConfig) -> Result<()> {
+    if !config.settings.claims.build_dialogue_table().is_empty() {
+        crate::claims_agent::load_claims_agent(config, DEFAULT_AGENT)?;
+    }
     for name in config.settings.agents.keys() {
         if let Some(application) = load_language_model(config, name)? {
             build_toolbox(config, name, &application)?;

@@ -120,9 +120,13 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
     let stage = arguments.stage;
     let context = arguments.node.load_context("worker", Some(stage))?;
     let config = &context.config;
+    let has_agent = matches!(stage, Stage::Reasoning | Stage::Tool);
+    let agent = match has_agent {
+        true => application.load_agent(config, DEFAULT_AGENT)?,
+        false => application.agent.clone(),
+    };
     let settings = Settings {
-        agent: matches!(stage, Stage::Reasoning | Stage::Tool)
-            .then(|| application.agent.build_description(DEFAULT_AGENT)),
+        agent: has_agent.then(|| agent.build_description(DEFAULT_AGENT)),
         ..config.parse_section("worker", &config.settings.worker)?
     };
     let has_speech_models = config.settings.has_speech_models();
@@ -135,10 +139,7 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
     let limit = backend
         .as_ref()
         .map(|backend| backend.max_in_flight.clone());
-    let (node, agent) = (
-        start_worker_node(&context, &settings, limit)?,
-        application.agent.clone(),
-    );
+    let node = start_worker_node(&context, &settings, limit)?;
     let agent_threads = agents::spawn_language_model_workers(&context, stage)?;
     if let Some(backend) = backend {
         if config.hosts_path.is_some() && !config.settings.pools.is_empty() {

@@ -29,7 +29,11 @@ pub(super) fn build_facts(
         ..CallerFacts::new(&statement.policy_digits)
     })?;
     table.extend(stated.clone());
-    Ok(table.try_into()?)
+    let facts: CallerFacts = table.try_into()?;
+    for answer in facts.answers.values() {
+        notation::parse_utterance(answer, 1)?;
+    }
+    Ok(facts)
 }
 
 /// Another agent's "Is that right?" has an unknown statement, and gets the script's next turn.
@@ -70,6 +74,9 @@ impl ScriptBehavior {
     fn answer_from_facts(&self, reply: &HeardReply) -> Option<Utterance> {
         let facts = build_facts(&self.script.facts, reply, self.has_refused)
             .expect("the facts were validated with the script");
+        if let Some((_, answer)) = facts.find_stated_answer(reply) {
+            return Some(self.build_utterance(TurnKind::Detail, answer));
+        }
         let question = reply.question?;
         let is_stated = match question {
             Question::SecurityCode => facts.security_code.is_some(),

@@ -1,0 +1,230 @@
+//! Reads a turn as the answer to a question. A turn that could mean two values has none.
+
+use std::ops::Range;
+
+use jiff::civil::Date;
+use kiln_agent::spoken::{Currency, Match, find_amounts, find_dates, find_numbers, split_words};
+use serde_json::Value;
+
+use super::{Kind, Question};
+use crate::language::{Language, Rule, Text, Utterance};
+
+/// The words between a value and a `value_qualifier` that changes it.
+const MAX_QUALIFIER_DISTANCE: usize = 1;
+/// A smaller number without a currency counts something else, unless it is the whole turn.
+const MIN_BARE_AMOUNT: u64 = 100;
+const MAX_AMOUNT: u64 = 1_000_000_000;
+
+/// What an answer depends on, besides its words.
+pub(crate) struct AnswerContext {
+    pub today: Date,
+    pub currency: Currency,
+    pub is_typed: bool,
+}
+
+pub(crate) struct Answer {
+    /// The field's value.
+    pub value: Value,
+    /// The words that state it.
+    pub range: Range<usize>,
+    /// The sentence that reads it back, for the types that recognition often gets wrong.
+    pub echo: Option<String>,
+}
+
+impl Answer {
+    pub fn new(value: impl Into<Value>, range: Range<usize>) -> Self {
+        Self {
+            value: value.into(),
+            range,
+            echo: None,
+        }
+    }
+}
+
+impl Question {
+    /// Returns `None` for [`Kind::Text`], which has no value to find.
+    pub(crate) fn parse_answer(
+        &self,
+        utterance: &Utterance,
+        context: &AnswerContext,
+    ) -> Option<Answer> {
+        let language = utterance.language;
+        match self.kind {
+            Kind::Text => None,
+            Kind::YesNo => Some(Answer::new(self.parse_yes_no(utterance, context)?, 0..0)),
+            Kind::Choice => {
+                let Match { value, range } = select_value(utterance, self.find_choices(utterance))?;
+                Some(Answer::new(value, range))
+            }
+            Kind::Date | Kind::FutureDate => {
+                let dates =
+                    utterance
+                        .find_values(find_dates)
+                        .into_iter()
+                        .map(|Match { value, range }| {
+                            let value = match self.kind {
+                                Kind::Date => value
+                                    .resolve_in_past(context.today)
+                                    .filter(|date| *date <= context.today),
+                                _ => value
+                                    .resolve_in_future(context.today)
+                                    .filter(|date| *date >= context.today),
+                            };
+                            Match { value, range }
+                        });
+                let Match { value, range } = select_value(utterance, dates.collect())?;
+                Some(Answer {
+                    echo: Some(render_date(language, value?)),
+                    ..Answer::new(value?.to_string(), range)
+                })
+            }
+            Kind::Amount => {
+                let Match { value, range } =
+                    select_value(utterance, find_minor_units(utterance, context))?;
+                let minor_units = value.filter(|minor_units| minor_units / 100 <= MAX_AMOUNT)?;
+                let (whole, separator) =
+                    (minor_units / 100, language.get_text(Text::DecimalSeparator));
+                let (value, amount) = match minor_units % 100 {
+                    0 => (Value::from(whole), whole.to_string()),
+                    fraction => (
+                        Value::from(minor_units as f64 / 100.0),
+                        format!("{whole}{separator}{fraction:02}"),
+                    ),
+                };
+                let values = [
+                    ("amount", &*amount),
+                    ("currency", language.get_currency_name(context.currency)),
+                ];
+                Some(Answer {
+                    echo: Some(language.render_text(Text::AmountNoted, &values)),
+                    ..Answer::new(value, range)
+                })
+            }
+        }
+    }
+
+    fn parse_yes_no(&self, utterance: &Utterance, context: &AnswerContext) -> Option<bool> {
+        if context.is_typed {
+            return ["2", "1"]
+                .iter()
+                .position(|key| utterance.words == [*key])
+                .map(|index| index == 1);
+        }
+        // "We can still live there" answers in the prompt's own words.
+        let repeats_prompt = || {
+            let prompt = split_words(self.prompt.get_text(utterance.language.get_tag()));
+            let is_padding = utterance.mark_matches(&[Rule::FunctionWord, Rule::AnswerPadding]);
+            utterance.count_unknown_words() == 0
+                && std::iter::zip(&utterance.words, is_padding)
+                    .all(|(word, is_padding)| is_padding || prompt.contains(word))
+        };
+        let [is_yes, is_no] = [
+            (Rule::AnswerYes, Rule::StatementYes),
+            (Rule::AnswerNo, Rule::StatementNo),
+        ]
+        .map(|(answer, statement)| {
+            utterance.matches(answer) || (utterance.matches(statement) && repeats_prompt())
+        });
+        (is_yes != is_no).then_some(is_yes)
+    }
+
+    /// Finds the longest phrase at each word.
+    fn find_choices(&self, utterance: &Utterance) -> Vec<Match<&str>> {
+        let (phrases, mut choices, mut start) = (self.list_phrases(), Vec::new(), 0);
+        while start < utterance.words.len() {
+            let matches = phrases
+                .iter()
+                .filter(|(words, _)| utterance.words[start..].starts_with(words));
+            let phrase = matches.max_by_key(|(words, _)| words.len());
+            let end = start + phrase.map_or(1, |(words, _)| words.len());
+            choices.extend(phrase.map(|(_, name)| Match {
+                value: *name,
+                range: start..end,
+            }));
+            start = end;
+        }
+        choices
+    }
+}
+
+/// Returns the one value of a turn, or the last if the caller corrects each earlier one.
+fn select_value<T: PartialEq>(
+    utterance: &Utterance,
+    mut values: Vec<Match<T>>,
+) -> Option<Match<T>> {
+    let is_ambiguous = values.windows(2).any(|pair| {
+        pair[0].value != pair[1].value
+            && !utterance.matches_in(
+                Rule::CorrectionMarker,
+                pair[0].range.end..pair[1].range.start,
+            )
+    });
+    let last = values.pop()?;
+    let is_qualified = utterance
+        .iter_matches(Rule::ValueQualifier)
+        .any(|qualifier| {
+            let distances = [
+                last.range.start.checked_sub(qualifier.end),
+                qualifier.start.checked_sub(last.range.end),
+            ];
+            distances
+                .into_iter()
+                .flatten()
+                .any(|distance| distance <= MAX_QUALIFIER_DISTANCE)
+        });
+    (!is_ambiguous && !is_qualified && utterance.count_unknown_words() == 0).then_some(last)
+}
+
+/// Finds amounts in pence or cents. One in another currency than the claim's is `None`.
+fn find_minor_units(utterance: &Utterance, context: &AnswerContext) -> Vec<Match<Option<u64>>> {
+    let word_count = utterance.words.len();
+    if context.is_typed {
+        let units = utterance.words.concat().parse::<u64>().ok();
+        return vec![Match {
+            value: units.and_then(|units| units.checked_mul(100)),
+            range: 0..word_count,
+        }];
+    }
+    let amounts = utterance.find_values(find_amounts);
+    let dates = utterance.find_values(find_dates);
+    let used_ranges = Vec::from_iter(
+        amounts
+            .iter()
+            .map(|amount| &amount.range)
+            .chain(dates.iter().map(|date| &date.range)),
+    );
+    let is_padded = utterance.count_unmatched_words(&[Rule::AnswerPadding]) == 0;
+    let numbers = utterance
+        .find_values(find_numbers)
+        .into_iter()
+        .filter(|number| {
+            (is_padded || number.value >= MIN_BARE_AMOUNT)
+                && !used_ranges
+                    .iter()
+                    .any(|range| range.contains(&number.range.start))
+        });
+    let mut values = Vec::from_iter(numbers.map(|Match { value, range }| Match {
+        value: value.checked_mul(100),
+        range,
+    }));
+    values.extend(amounts.iter().map(|Match { value, range }| {
+        Match {
+            value: value
+                .currency
+                .is_none_or(|currency| currency == context.currency)
+                .then_some(value.minor_units),
+            range: range.clone(),
+        }
+    }));
+    values.sort_by_key(|value| value.range.start);
+    values
+}
+
+fn render_date(language: &Language, date: Date) -> String {
+    let (day, year) = (date.day().to_string(), date.year().to_string());
+    let month = language.get_word(Text::MonthNames, date.month() as usize - 1);
+    language.render_text(
+        Text::DateNoted,
+        &[("day", &day), ("month", month), ("year", &year)],
+    )
+}
