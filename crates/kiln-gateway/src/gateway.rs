@@ -71,6 +71,8 @@ pub struct Gateway {
     removed_indexes: Vec<usize>,
     admission: Admission,
     carrier_silence: CarrierSilence,
+    /// The retired sources among `calls`, at the last check.
+    retired_count: usize,
     isolation: Isolation,
     pauses: PauseMeter,
     /// The gateway is slow, and a controller has found a better one.
@@ -114,6 +116,7 @@ impl Gateway {
             removed_indexes: Vec::new(),
             admission: Admission::new(settings),
             carrier_silence: CarrierSilence::default(),
+            retired_count: 0,
             isolation: Isolation::new(settings.twilio.account_sid.is_some()),
             pauses: PauseMeter::default(),
             is_evacuating: false,
@@ -407,24 +410,30 @@ impl Gateway {
         client.get_best_link_state() == LinkState::Slow || client.are_all_links_late()
     }
 
+    /// Counts the calls that load this gateway. A retired source only waits for its last packets.
+    fn count_active_calls(&self) -> usize {
+        self.calls.len().saturating_sub(self.retired_count)
+    }
+
     fn has_room(&self) -> bool {
         self.drain_deadline.is_none()
             && !self.is_slow()
             && self
                 .admission
-                .compute_load(self.calls.len())
+                .compute_load(self.count_active_calls())
                 .compute_headroom()
                 > 0
     }
 
     fn is_busier_than_peers(&self) -> bool {
-        self.admission.compute_balancing_load(self.calls.len())
+        self.admission
+            .compute_balancing_load(self.count_active_calls())
             > self.context.driver.client.get_max_gateway_load()
     }
 
     /// Returns whether a caller who is not admitted may have a leg. The rest is for admitted and moving calls.
     fn has_local_room(&self) -> bool {
-        let load = self.admission.compute_load(self.calls.len());
+        let load = self.admission.compute_load(self.count_active_calls());
         self.has_room() && load.compute_ratio() < MAX_LOCAL_LOAD
     }
 
@@ -608,7 +617,10 @@ impl Gateway {
 
     /// Reports to the controllers, and lets go of the calls that this gateway cannot serve.
     fn check_health(&mut self, now: Timestamp) {
-        let open_calls = self.calls.iter().filter(|(_, call)| call.is_open());
+        let retired_calls = self.calls.iter().filter(|(_, call)| call.is_retired());
+        self.retired_count = retired_calls.count();
+        let open_calls =
+            (self.calls.iter()).filter(|(_, call)| call.is_open() && !call.is_retired());
         let silence_weight = open_calls
             .map(|(_, call)| get_silence_weight(&call.media))
             .sum();
@@ -618,7 +630,7 @@ impl Gateway {
         let report = GatewayReport {
             drain_age_ms: (self.drain_deadline)
                 .map(|deadline| (now + DRAIN_TIMEOUT - deadline).as_millis() as u32),
-            load: self.admission.report_load(self.calls.len()).into(),
+            load: self.admission.report_load(self.count_active_calls()).into(),
             hears_carrier: self
                 .carrier_silence
                 .check_interval(CHECK_INTERVAL, silence_weight),

@@ -62,6 +62,11 @@ impl Call {
         self.role == Role::Redundant
     }
 
+    /// Returns whether the carrier has left this source, so that its silence says nothing about the gateway.
+    pub fn is_retired(&self) -> bool {
+        self.ending.is_some() && !self.role.serves_caller()
+    }
+
     /// Returns whether the log has ended the call, so that no controller will continue it.
     pub(super) fn is_line_closed(&self) -> bool {
         self.phase == Phase::Released || matches!(self.ending, Some((Ending::LineClosed(_), _)))

@@ -323,3 +323,14 @@ fn audio_that_the_network_holds_until_after_a_move_is_logged() {
     let outcome = run_without_failures(&scenario);
     assert!(get_count(&outcome, "controller.late_frames") > 0);
 }
+
+#[test]
+fn gateway_that_all_calls_have_left_does_not_count_as_cut_off_from_the_carrier() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.call_count = 8;
+    scenario.faults = vec![
+        build_fault(Action::Pause, &[2], 6, 2),
+        build_fault(Action::PartitionCarrier, &[0], 16, 12),
+    ];
+    run_without_failures(&scenario);
+}
