@@ -10,7 +10,14 @@ from .cluster import build_argument_parser, run_workers
 from .proto import worker_pb2
 from .proto.dialogue_pb2 import AgentId
 from .proto.node_pb2 import STAGE_REASONING, STAGE_TOOL
-from .proto.worker_pb2 import AgentDescription, ReplyWords, Response, ToolResponse, WordLists
+from .proto.worker_pb2 import (
+    AgentDescription,
+    ReplyWords,
+    Response,
+    ToolResponse,
+    Translation,
+    WordLists,
+)
 from .step import Step
 from .worker import Job, Worker, log_exception, raise_if_cancelled
 
@@ -72,6 +79,8 @@ class Agent:
         can_continue: bool = False,
         word_lists: WordLists | None = None,
         prompts: dict[str, str] | None = None,
+        language: str | None = None,
+        translations: dict[str, Translation] | None = None,
     ) -> None:
         self.run_step = run_step
         self.tools = tools or {}
@@ -81,6 +90,8 @@ class Agent:
             id=AgentId(name=name, version=version),
             prompts={"greeting": greeting, **(prompts or {})},
             word_lists=word_lists,
+            language=language,
+            translations=translations,
         )
 
     def run(self) -> None:

@@ -146,6 +146,15 @@ def run_workers(arguments: argparse.Namespace, workers: list[Worker]) -> None:
     asyncio.run(ClusterClient(arguments, workers).serve_until_drained())
 
 
-def run_worker(arguments: argparse.Namespace, stage: node_pb2.Stage, handler: Handler) -> None:
-    """Serves `stage` with `handler` until SIGTERM or SIGINT, and then drains."""
-    run_workers(arguments, [Worker(stage, arguments.slots, handler)])
+def run_worker(
+    arguments: argparse.Namespace,
+    stage: node_pb2.Stage,
+    handler: Handler,
+    *,
+    pool: str | None = None,
+) -> None:
+    """Serves `stage` with `handler` until SIGTERM or SIGINT, and then drains.
+
+    `pool` is the NAME of an `[asr.NAME]` or `[tts.NAME]` table with `protocol = "worker"`.
+    """
+    run_workers(arguments, [Worker(stage, arguments.slots, handler, pool=pool)])

@@ -82,14 +82,20 @@ class Step:
         *,
         business_key: str | None = None,
         is_background: bool = False,
+        allow_deferral: bool = False,
     ) -> None:
-        """Runs `tool` once the step is durable. A later step receives the result."""
+        """Runs `tool` once the step is durable. A later step receives the result.
+
+        With `allow_deferral`, the action outlasts an outage of its tool: once "delayed" it runs in
+        the background, and after the call the executor repeats it until it has an outcome.
+        """
         self.plan.actions.append(
             Action(
                 tool=tool,
                 arguments=json.dumps(arguments),
                 business_key=business_key,
                 is_background=is_background,
+                is_deferrable=allow_deferral,
             )
         )
 
@@ -125,6 +131,20 @@ class Step:
         self.plan.expectation.CopyFrom(
             Expectation(kind=f"ANSWER_KIND_{kind.upper()}", digit_count=digit_count)
         )
+
+    def hold_turn(self) -> None:
+        """Lets the caller add to her turn until this reply has played, which runs the step again.
+
+        If she does not, or hangs up, a step without a transcript follows and can act. The reply
+        should announce that action, and this step must have none.
+        """
+        self.plan.is_provisional = True
+        self.plan.needs_closing_step = True
+        self.plan.accepts_last_words = True
+
+    def switch_language(self, language: str) -> None:
+        """Continues the call in `language`. Words that have already played are not repeated."""
+        self.plan.language = language
 
     def add_label(self, name: str, value: str) -> None:
         """Adds a key by which operators can search for the call."""

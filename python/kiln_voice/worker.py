@@ -71,10 +71,16 @@ class Worker:
     """Serves one stage to any number of controllers."""
 
     def __init__(
-        self, stage: Stage, slot_count: int, handler: Handler, agent: AgentDescription | None = None
+        self,
+        stage: Stage,
+        slot_count: int,
+        handler: Handler,
+        agent: AgentDescription | None = None,
+        pool: str | None = None,
     ) -> None:
         self.handler = handler
         self.agent = agent
+        self.pool = pool
         self.load = WorkerLoad(
             stage=stage, process_id=random.getrandbits(64), slot_count=slot_count
         )
@@ -90,7 +96,9 @@ class Worker:
     ) -> None:
         self.writers.add(writer)
         try:
-            write_message(writer, FromWorker(load=self.update_load(), agent=self.agent))
+            write_message(
+                writer, FromWorker(load=self.update_load(), agent=self.agent, pool=self.pool)
+            )
             self.broadcast_load()
             while True:
                 self.handle_message(writer, ToWorker.FromString(await read_message(reader)))

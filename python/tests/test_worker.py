@@ -198,3 +198,21 @@ def test_connection_detects_a_peer_that_lost_power():
         client = ClusterClient(build_argument_parser(None).parse_args([address]), [])
         asyncio.run(client.run_connection(address, node_pb2.SERVICE_WORKER, "test", read_options))
     assert options == [1, 5, 4000]
+
+
+def test_step_holds_the_turn_defers_an_action_and_switches_the_language():
+    async def run_step(step: Step):
+        step.hold_turn()
+        step.add_action("file_report", {}, allow_deferral=True)
+        step.switch_language("es")
+
+    async def run_test():
+        translations = {"es": worker_pb2.Translation(prompts={"greeting": "Hola."})}
+        agent = Agent("claims", run_step, greeting="Hello.", translations=translations)
+        assert agent.description.translations["es"].prompts["greeting"] == "Hola."
+        job = Job(Request(reasoning=StepInput()))
+        return [response async for response in agent.stream_reply(job)][-1].words.plan
+
+    plan = asyncio.run(run_test())
+    assert plan.is_provisional and plan.needs_closing_step and plan.accepts_last_words
+    assert (plan.actions[0].is_deferrable, plan.language) == (True, "es")

@@ -68,16 +68,24 @@ impl Resampler {
 }
 
 /// Separate sums let the compiler vectorize it.
+#[inline]
 fn compute_dot_product(left: &[f32], right: &[f32]) -> f32 {
+    const LANE_COUNT: usize = 16;
     let length = left.len().min(right.len());
-    let [(left, left_rest), (right, right_rest)] =
-        [left, right].map(|values| values[..length].as_chunks::<8>());
-    let mut sums = [0.0; 8];
-    for (left, right) in std::iter::zip(left, right) {
-        sums = std::array::from_fn(|lane| sums[lane] + left[lane] * right[lane]);
+    let (left, right) = (&left[..length], &right[..length]);
+    let (mut sums, mut start) = ([0.0; LANE_COUNT], 0);
+    while start + LANE_COUNT <= length {
+        let (left, right) = (&left[start..][..LANE_COUNT], &right[start..][..LANE_COUNT]);
+        for lane in 0..LANE_COUNT {
+            sums[lane] += left[lane] * right[lane];
+        }
+        start += LANE_COUNT;
     }
-    let rest = std::iter::zip(left_rest, right_rest).map(|(left, right)| left * right);
-    sums.into_iter().chain(rest).sum()
+    let mut sum: f32 = sums.iter().sum();
+    for index in start..length {
+        sum += left[index] * right[index];
+    }
+    sum
 }
 
 #[cfg(test)]

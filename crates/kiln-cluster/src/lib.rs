@@ -19,6 +19,7 @@ pub use capacity::{Capacity, ResourceRoom, count_failed_calls, count_shed_calls}
 pub use cluster::{Cluster, ClusterStatus};
 pub use config::{
     AgentSection, ClusterConfig, HOSTS_PATH_VARIABLE, ModelKind, Override, SharedSettings,
+    SpeechChoice,
 };
 pub use layout::{LocalOptions, plan_local_cluster};
 pub use local::LocalCluster;

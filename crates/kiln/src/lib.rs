@@ -48,6 +48,8 @@ enum Command {
     Wav(commands::wav::Arguments),
     /// Download and try the speech models
     Speech(commands::speech::Arguments),
+    /// Try a speech server, or serve a mock of one
+    Stage(commands::stage::Arguments),
     /// Search, show, export and erase calls
     Calls(commands::calls::Arguments),
     /// List and cancel the callbacks that callers have asked for
@@ -137,6 +139,7 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
         #[cfg(feature = "benchmark")]
         Command::Wav(arguments) => return commands::wav::run(arguments),
         Command::Speech(arguments) => return commands::speech::run(arguments),
+        Command::Stage(arguments) => return commands::stage::run(arguments),
         Command::Archive(arguments) => return commands::archive::run(arguments),
         Command::Operators(arguments) => return commands::operators::run(arguments),
         Command::Calls(arguments) => return commands::calls::run(arguments),

@@ -40,6 +40,8 @@ pub struct Settings {
     pub latency: Duration,
     /// The time between chunks of audio, each of which holds one word of 360 ms.
     pub chunk_interval: Duration,
+    /// `/v1/audio/speech` answers at 24 kHz, like most models. Scripted audio does not survive that.
+    pub repeats_samples: bool,
 }
 
 /// How a request fails.

@@ -122,19 +122,18 @@ pub(crate) async fn serve_speech(
         return build_error(StatusCode::BAD_REQUEST, "voice not found");
     }
     let fault = mock.start_request("tts", text, request.clone()).await;
+    let factor = if mock.settings.repeats_samples { 3 } else { 1 };
     let mut chunks = Vec::from_iter(synthesize_words(text).iter().map(|word| {
-        Vec::from_iter(
-            word.audio
-                .iter()
-                .flat_map(|sample| decode_ulaw(*sample).to_le_bytes()),
-        )
+        Vec::from_iter(word.audio.iter().flat_map(|sample| {
+            std::iter::repeat_n(decode_ulaw(*sample).to_le_bytes(), factor as usize).flatten()
+        }))
     }));
     let data_length = chunks.iter().map(Vec::len).sum::<usize>() as u32;
     let header = match fault {
         Some(FaultKind::RateLimit) => return build_rate_limit(),
         Some(FaultKind::Malformed) => b"ID3\x04 an MP3 file".into(),
-        Some(FaultKind::Truncate) => build_wav_header(SAMPLE_RATE_HZ, data_length),
-        _ => build_wav_header(SAMPLE_RATE_HZ, u32::MAX),
+        Some(FaultKind::Truncate) => build_wav_header(factor * SAMPLE_RATE_HZ, data_length),
+        _ => build_wav_header(factor * SAMPLE_RATE_HZ, u32::MAX),
     };
     if let Some(chunk) = chunks.first_mut() {
         chunk.splice(..0, header);

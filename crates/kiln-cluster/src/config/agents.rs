@@ -19,6 +19,15 @@ pub struct AgentSection {
     pub settings: Table,
     /// The BCP 47 tag of the language in which its calls start.
     pub language: Option<String>,
+    /// The NAME of its `[asr.NAME]` table.
+    pub asr: Option<String>,
+    /// The NAME of its `[tts.NAME]` table.
+    pub tts: Option<String>,
+    /// Replaces that table's voice.
+    pub voice: Option<String>,
+    /// What differs in each language, by its tag.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub languages: BTreeMap<String, super::SpeechChoice>,
     /// Defines the agent without code.
     pub language_model: Option<Table>,
 }

@@ -105,6 +105,7 @@ impl ClusterConfig {
             _ => Table::new(),
         };
         table.extend((!dialogue.is_empty()).then(|| ("claims".into(), dialogue.into())));
+        table.extend(self.settings.list_speech_settings(kind));
         let mut hasher = self.hash_settings(&table);
         if is_read_at_startup(kind, "claims") {
             hasher.update(&self.settings.get_claims_concurrency_limit().to_le_bytes());
@@ -174,6 +175,11 @@ impl ClusterConfig {
                     self.hash_named_files(table, hasher);
                     continue;
                 }
+                Value::Array(values) => {
+                    (values.iter().filter_map(Value::as_table))
+                        .for_each(|table| self.hash_named_files(table, hasher));
+                    continue;
+                }
                 Value::String(path) if key.ends_with("_file") || key == "profile" => {
                     vec![path.into()]
                 }
@@ -212,6 +218,8 @@ fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
                     stage: Stage::Reasoning | Stage::Tool
                 }
         ),
+        // `compute_startup_digest` adds what each node reads of these.
+        "asr" | "tts" => false,
         "controller" => kind == Controller,
         "log" => matches!(kind, Log { .. }),
         "archive" => matches!(

@@ -14,6 +14,7 @@ pub(crate) use self::digest::StartupSettings;
 pub use self::hosts::HOSTS_PATH_VARIABLE;
 pub use self::overrides::Override;
 pub use self::settings::{ModelKind, SharedSettings};
+pub use self::speech_pools::SpeechChoice;
 use crate::{NodeKind, Topology};
 
 mod agents;
@@ -22,6 +23,7 @@ mod digest;
 mod hosts;
 mod overrides;
 mod settings;
+mod speech_pools;
 
 /// Deserializes `table`. An error names the key, prefixed with `prefix`.
 pub(crate) fn parse_table<T: DeserializeOwned>(prefix: &str, table: Table) -> Result<T> {

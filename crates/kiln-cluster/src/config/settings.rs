@@ -21,6 +21,10 @@ pub struct SharedSettings {
     pub models: Option<ModelKind>,
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub speech: Table,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub asr: BTreeMap<String, Table>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub tts: BTreeMap<String, Table>,
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub gateway: Table,
     #[serde(skip_serializing_if = "Table::is_empty")]
@@ -153,6 +157,7 @@ impl SharedSettings {
             "`claims.max_in_flight`: must be at least 1"
         );
         self.build_agent_routes()?;
+        self.validate_speech_pools()?;
         Ok(())
     }
 }

@@ -18,6 +18,7 @@ pub(crate) mod operators;
 #[cfg(feature = "simulator")]
 pub(crate) mod simulate;
 pub(crate) mod speech;
+pub(crate) mod stage;
 pub(crate) mod text;
 #[cfg(feature = "benchmark")]
 pub(crate) mod wav;

@@ -97,24 +97,18 @@ fn compute_endpoint_share(config: &ClusterConfig, worker: &NodeSpec) -> Share {
     }
 }
 
-/// Starts a worker that serves every controller.
-fn spawn_worker(
+/// Joins the cluster as a worker that serves every controller, and keeps its share of `capacity` up to date.
+/// `name` distinguishes it from the other workers of its process.
+pub(super) fn start_shared_node(
     parent: &NodeContext,
     stage: Stage,
-    name: &str,
-    application: &Application,
-) -> Result<WorkerThread> {
+    name: Option<&str>,
+    settings: &kiln_worker::Settings,
+    capacity: Option<kiln_endpoint::Capacity>,
+) -> Result<kiln_net::Node> {
     let (config, mut spec) = (parent.config.clone(), parent.spec.clone());
-    (spec.name, spec.kind) = (format!("{}.{name}", spec.name), NodeKind::Worker { stage });
-    let toolbox = (stage == Stage::Tool)
-        .then(|| build_toolbox(&config, name, application))
-        .transpose()?;
-    let agent = application.load_agent(&config, name)?;
-    let settings = kiln_worker::Settings {
-        agent: Some(agent.build_description(name)),
-        ..Default::default()
-    };
-    let capacity = application.capacity.clone();
+    spec.kind = NodeKind::Worker { stage };
+    spec.name.extend(name.map(|name| format!(".{name}")));
     if let Some(capacity) = capacity
         .as_ref()
         .filter(|_| !config.settings.pools.is_empty())
@@ -122,20 +116,40 @@ fn spawn_worker(
         // The other workers may not know of this one yet.
         capacity.release_limited_slots();
     }
-    let (shared_capacity, parent_spec) = (capacity.clone(), parent.spec.clone());
+    let parent_spec = parent.spec.clone();
     let new_subset = settings.new_subset.clone();
-    let node = NodeContext { config, spec }.start_node_with_reload(move |context| {
+    NodeContext { config, spec }.start_node_with_reload(move |context| {
         let subset = kiln_worker::Subset {
             controllers: (context.config.hosts_path.is_some())
                 .then(|| context.config.topology.list_served_controllers()),
             ..Default::default()
         };
         *new_subset.lock().unwrap_or_else(PoisonError::into_inner) = Some(subset);
-        if let Some(capacity) = &shared_capacity {
+        if let Some(capacity) = &capacity {
             capacity.set_share(compute_endpoint_share(&context.config, &parent_spec));
         }
         Ok(())
-    })?;
+    })
+}
+
+/// Starts a worker of the agent `name`.
+fn spawn_worker(
+    parent: &NodeContext,
+    stage: Stage,
+    name: &str,
+    application: &Application,
+) -> Result<WorkerThread> {
+    let config = &parent.config;
+    let toolbox = (stage == Stage::Tool)
+        .then(|| build_toolbox(config, name, application))
+        .transpose()?;
+    let agent = application.load_agent(config, name)?;
+    let settings = kiln_worker::Settings {
+        agent: Some(agent.build_description(name)),
+        ..Default::default()
+    };
+    let capacity = application.capacity.clone();
+    let node = start_shared_node(parent, stage, Some(name), &settings, capacity.clone())?;
     let handle = node.handle();
     Ok(std::thread::spawn(move || match toolbox {
         Some(toolbox) => kiln_worker::run(settings, node, ToolModel::new(toolbox, handle)?),

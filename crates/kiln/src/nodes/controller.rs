@@ -15,6 +15,7 @@ fn load_settings(context: &NodeContext) -> Result<Settings> {
     let mut settings: Settings = config.parse_section("controller", section)?;
     settings.agent_routes = config.settings.build_agent_routes()?;
     settings.call.desks = super::desks::load_desks(config)?;
+    settings.agent_voices = super::speech_servers::build_agent_voices(config);
     let share = context.compute_share();
     settings.admission.controller_count = share.peer_count;
     if section

@@ -54,10 +54,11 @@ fn check_models(NodeContext { config, spec }: &NodeContext, settings: &Settings)
             .topology
             .count_nodes(NodeKind::Worker { stage }, None)
             > 0
+            && config.settings.find_default_pool(stage).is_none()
     });
     ensure!(
         config.settings.models.is_some() || !has_carrier || !has_own_workers,
-        "{}: `models`: required because a carrier can reach the gateways; set \"speech\" for real callers, or \"simulated\" for a load test, whose audio is noise",
+        "{}: `models`: required because a carrier can reach the gateways; set \"speech\", or [asr.default] and [tts.default], for real callers, or \"simulated\" for a load test, whose audio is noise",
         config.path.display()
     );
     Ok(())
@@ -174,6 +175,9 @@ fn load_prompt(
 ) -> Result<Vec<Audio>> {
     match path {
         Some(path) => read_prompt(path),
+        None if let Some(name) = config.settings.find_default_pool(Stage::Tts) => {
+            Ok(super::speech_servers::synthesize_prompt(config, name, text))
+        }
         None if config.settings.has_speech_models() => {
             super::speech::synthesize_prompt(config, text)
         }

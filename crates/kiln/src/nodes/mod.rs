@@ -11,6 +11,7 @@ pub(crate) mod log;
 mod reload;
 mod replica_jobs;
 pub(crate) mod speech;
+pub(crate) mod speech_servers;
 pub(crate) mod worker;
 
 use std::path::PathBuf;
@@ -170,6 +171,7 @@ pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
     agents::check_settings(config)?;
     desks::load_desks(config)?;
     speech::load_settings(config)?;
+    speech_servers::check_settings(config)?;
     let mut nodes = config.topology.list_nodes();
     nodes.dedup_by_key(|node| node.kind);
     nodes.into_iter().try_for_each(|spec| {

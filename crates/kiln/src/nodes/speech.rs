@@ -20,12 +20,14 @@ fn open_store(config: &ClusterConfig) -> Result<ModelStore> {
     )
 }
 
-/// Downloads the models that the nodes of `host_name` need, here where a person sees the progress.
+/// Checks the keys and downloads the models that the nodes of `host_name` need, here where a person sees the progress.
 pub(crate) fn fetch_models(config: &ClusterConfig, host_name: Option<&str>) -> Result<()> {
+    super::speech_servers::check_keys(config, host_name)?;
     let needs_models = |host: &Host| {
-        let has_workers = [Stage::Asr, Stage::Tts]
-            .iter()
-            .any(|stage| host.workers.get(stage) > Some(&0));
+        let has_workers = [Stage::Asr, Stage::Tts].iter().any(|stage| {
+            host.workers.get(stage) > Some(&0)
+                && config.settings.find_default_pool(*stage).is_none()
+        });
         has_workers && host_name.is_none_or(|name| name == host.name)
     };
     if config.settings.has_speech_models() && config.topology.hosts.iter().any(needs_models) {

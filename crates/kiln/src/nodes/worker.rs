@@ -14,7 +14,7 @@ use kiln_protocol::DEFAULT_AGENT;
 use kiln_protocol::node::Stage;
 use kiln_worker::{AgentModel, Model, Settings, Subset, ToolModel};
 
-use super::{NodeArguments, NodeContext, agents, speech};
+use super::{NodeArguments, NodeContext, agents, speech, speech_servers};
 use crate::{Application, ToolBackend};
 
 const SLOT_REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -104,10 +104,15 @@ pub(super) fn serve_model(
     node: Node,
     model: impl Model,
 ) -> Result<()> {
-    if context.config.hosts_path.is_some() {
-        std::fs::write(context.config.get_ready_path(&context.spec.name), "")?;
-    }
+    report_readiness(context)?;
     Ok(kiln_worker::run(settings, node, model)?)
+}
+
+fn report_readiness(NodeContext { config, spec }: &NodeContext) -> Result<()> {
+    if config.hosts_path.is_some() {
+        std::fs::write(config.get_ready_path(&spec.name), "")?;
+    }
+    Ok(())
 }
 
 pub(super) fn check_settings(NodeContext { config, .. }: &NodeContext) -> Result<()> {
@@ -130,9 +135,20 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
         ..config.parse_section("worker", &config.settings.worker)?
     };
     let has_speech_models = config.settings.has_speech_models();
-    if has_speech_models && matches!(stage, Stage::Asr | Stage::Tts) {
-        return speech::run_worker(&context, stage, settings);
+    let mut threads = Vec::new();
+    if speech_servers::STAGES.contains(&stage) {
+        threads = speech_servers::spawn_workers(&context, stage, &settings)?;
+        if config.settings.find_default_pool(stage).is_some() {
+            report_readiness(&context)?;
+            return agents::join_workers(threads);
+        } else if has_speech_models {
+            speech::run_worker(&context, stage, settings)?;
+            return agents::join_workers(threads);
+        }
     }
+    // Real calls must not wait for a simulated language model.
+    let has_real_speech =
+        has_speech_models || config.settings.find_default_pool(Stage::Asr).is_some();
     let backend = (stage == Stage::Tool)
         .then(|| build_tool_backend(config))
         .transpose()?;
@@ -140,7 +156,7 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
         .as_ref()
         .map(|backend| backend.max_in_flight.clone());
     let node = start_worker_node(&context, &settings, limit)?;
-    let agent_threads = agents::spawn_language_model_workers(&context, stage)?;
+    threads.extend(agents::spawn_language_model_workers(&context, stage)?);
     if let Some(backend) = backend {
         if config.hosts_path.is_some() && !config.settings.pools.is_empty() {
             report_held_slots(
@@ -151,7 +167,7 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
         let toolbox = agents::build_toolbox_with(config, DEFAULT_AGENT, application, backend)?;
         let model = ToolModel::new(toolbox, node.handle())?;
         serve_model(&context, settings, node, model)?;
-    } else if stage == Stage::Reasoning && (has_speech_models || !agent.is_synchronous()) {
+    } else if stage == Stage::Reasoning && (has_real_speech || !agent.is_synchronous()) {
         let model = AgentModel::new(agent, node.handle())?;
         serve_model(&context, settings, node, model)?;
     } else {
@@ -165,5 +181,5 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
         .with_slot_limit(arguments.slot_limit_file.clone());
         serve_model(&context, settings, node, model)?;
     }
-    agents::join_workers(agent_threads)
+    agents::join_workers(threads)
 }
