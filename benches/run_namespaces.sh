@@ -88,7 +88,9 @@ done
 mkdir -p "$output_directory"
 "$binaries/kiln" cluster certificates "$directory/tls"
 start_time=$(($(date +%s) + 25))
-bench_options=(--calls "$call_count" --transport sip --duration-scale 0.75 "${@:4}")
+bench_options=(--calls "$call_count" "${@:4}")
+[[ "$*" == *--transport* ]] || bench_options+=(--transport sip)
+[[ "$*" == *--duration-scale* ]] || bench_options+=(--duration-scale 0.75)
 [ "$fault" = none ] || bench_options+=(--fault-window "$fault_start_s-$fault_end_s")
 for host in "${hosts[@]}"; do run_host "$host" "${bench_options[@]}" & done
 if [ "$fault" != none ]; then
