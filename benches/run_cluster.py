@@ -46,12 +46,15 @@ ROOT = Path(__file__).resolve().parents[1]
 ROLES = ["gateways", "controllers", "logs", "workers", "stores", "generators"]
 STORE_PORT = 9000
 FLOOR_PORT = 9001
+TRUNK_PORT = 9002
 # The reference profile's fleet for 40,000 calls.
 WORKER_COUNTS = tomllib.loads((ROOT / "profiles/reference.toml").read_text())["fleet"]
 CLAIMS = tomllib.loads((ROOT / "workloads/peak.toml").read_text())["claims"]
 STORE_ENVIRONMENT = {"AWS_ALLOW_HTTP": "true", "NO_PROXY": "*"}
 # The cluster must be ready this long before --start-at, when the generators connect to it.
 PREPARATION_S = 15
+START_TIMEOUT_S = 45
+SUPERVISOR_PID_PATTERN = "data/run/supervisor-*.pid"
 STATUS_INTERVAL_S = 5
 MAX_OUTPUT_BYTES = 250_000
 MAX_LOG_BYTES = 200_000
@@ -125,6 +128,10 @@ def format_table(table: dict[str, Any]) -> str:
     return "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
 
 
+def list_trunks(options: argparse.Namespace) -> list[str]:
+    return [f"{socket.gethostbyname(name)}:{TRUNK_PORT}" for name in options.generators]
+
+
 def format_cluster_file(options: argparse.Namespace) -> str:
     settings: dict[str, Any] = {
         "calls": options.calls,
@@ -141,6 +148,15 @@ def format_cluster_file(options: argparse.Namespace) -> str:
             f"{socket.gethostbyname(name)}/32" for name in options.generators
         ],
     }
+    if options.callbacks:
+        settings |= {
+            "overflow.policy": "callback",
+            "overflow.callback.allowed_prefixes": ["+1"],
+            "overflow.callback.caller_id": "+15550100000",
+            "overflow.callback.max_calls_per_s": max(1.0, options.calls / 100),
+            "overflow.callback.retry_interval_s": 60,
+            "overflow.callback.sip_trunk": f"sip:{list_trunks(options)[0]}",
+        }
     hosts = [f"\n[[host]]\n{format_table(host)}" for host in plan_hosts(options).values()]
     if options.grow:
         settings["claims.max_in_flight"] = max(4, math.ceil(settings.pop("calls") / 10))
@@ -189,10 +205,9 @@ def start_nodes(options: argparse.Namespace) -> None:
     (options.directory / "cluster.toml").write_text(format_cluster_file(options))
     if options.host in options.stores:
         start_store(options)
-    if options.grow and (join_time := compute_join_time(options)):
-        threading.Timer(join_time - time.time(), start_supervisor, [options]).start()
-    elif options.host in plan_hosts(options):
-        start_supervisor(options)
+    if options.host in plan_hosts(options):
+        delay_s = compute_join_time(options) - time.time() if options.grow else 0
+        threading.Timer(delay_s, start_supervisor, [options]).start()
 
 
 def start_supervisor(options: argparse.Namespace) -> None:
@@ -208,12 +223,18 @@ def start_supervisor(options: argparse.Namespace) -> None:
                 f"--zone={zone}",
                 f"--address={options.host}",
             ]
-    # A pool's first hosts need the archive, whose stores start at the same time.
-    for _ in range(10 if options.grow else 1):
-        if start_kiln(options, "up", *arguments).wait() == 0:
-            return
+    # The first hosts need the archive, which starts with them. A service manager retries too.
+    deadline = time.time() + START_TIMEOUT_S
+    while time.time() < deadline:
+        if not list_running_pids(options, SUPERVISOR_PID_PATTERN):
+            start_kiln(options, "up", *arguments).wait()
         time.sleep(1)
-    sys.exit((options.output / "up.txt").read_text())
+
+
+def list_running_pids(options: argparse.Namespace, pattern: str) -> list[int]:
+    pids = [int(path.read_text() or 0) for path in options.directory.glob(pattern)]
+    directory = options.binaries.resolve()
+    return [pid for pid in pids if Path(f"/proc/{pid}/exe").resolve().parent == directory]
 
 
 def start_bench(options: argparse.Namespace, name: str, *arguments: str) -> subprocess.Popen[bytes]:
@@ -241,7 +262,8 @@ def start_monitor(options: argparse.Namespace) -> subprocess.Popen[bytes]:
 def start_generator(options: argparse.Namespace) -> subprocess.Popen[bytes]:
     shard = f"--shard={options.generators.index(options.host)}/{len(options.generators)}"
     dump = f"--dump={options.directory}/histories"
-    return start_bench(options, "generator", shard, dump, "--delete-audio")
+    trunks = [f"--trunks={','.join(list_trunks(options))}"] if options.callbacks else []
+    return start_bench(options, "generator", shard, dump, "--delete-audio", *trunks)
 
 
 def sample_statuses(options: argparse.Namespace, monitor: subprocess.Popen[bytes]) -> None:
@@ -324,12 +346,8 @@ def run_host(options: argparse.Namespace) -> int:
 
 def stop_host(options: argparse.Namespace) -> int:
     """Kills the host's processes without a drain, and deletes its data."""
-    for path in [
-        *options.directory.glob("data/run/supervisor-*.pid"),
-        *options.directory.glob("store.pid"),
-    ]:
-        pid = int(path.read_text())
-        if Path(f"/proc/{pid}/exe").resolve().parent == options.binaries.resolve():
+    for pattern in [SUPERVISOR_PID_PATTERN, "store.pid"]:
+        for pid in list_running_pids(options, pattern):
             os.kill(pid, signal.SIGKILL)
     if (options.directory / "cluster.toml").exists():
         shutil.rmtree(options.directory)
@@ -378,6 +396,7 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument("--claims-host", metavar="HOST")
     run.add_argument("--gateways-per-host", type=int, default=1)
     run.add_argument("--controllers-per-host", type=int, default=1)
+    run.add_argument("--callbacks", action="store_true", help="the overflow policy, over SIP")
     run.add_argument("--grow", type=float, nargs=2, metavar=("FROM", "TO"))
     run.add_argument("--initial-fraction", type=float, default=0.15, help="default: %(default)s")
     run.add_argument("--set", action="append", default=[], help="a line of the cluster file")

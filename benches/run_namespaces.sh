@@ -13,6 +13,7 @@
 #   workers=MBIT_S        a cap on the link of zone 0's workers
 #
 # With GROW='FROM TO', the second gateway, controller and replica of each zone join between those seconds.
+# CALLBACKS=1 offers callbacks. RATED_CALLS is 1.5 times CALLS by default.
 set -euo pipefail
 call_count=$1 output_directory=$(realpath "$2") fault=${3%=*} fault_value=${3#*=}
 root=$(realpath "$(dirname "$0")/..")
@@ -40,10 +41,11 @@ run_in() { ip netns exec "$prefix-$1" "${@:2}"; }
 
 run_host() {
     run_in "$1" python3 "$root/benches/run_cluster.py" run --host "$1" --start-at $start_time \
-        --calls $((call_count * 3 / 2)) --tls "$directory/tls" --directory "$directory/$1" \
+        --calls "${RATED_CALLS:-$((call_count * 3 / 2))}" --tls "$directory/tls" --directory "$directory/$1" \
         --binaries "$binaries" --output "$output_directory/$1" --gateways "${gateways[@]}" \
         --controllers "${controllers[@]}" --logs "${logs[@]}" --workers "${workers[@]}" \
-        --stores "${carriers[0]}" --generators "${carriers[@]}" ${GROW:+--grow $GROW} -- "${@:2}"
+        --stores "${carriers[0]}" --generators "${carriers[@]}" ${GROW:+--grow $GROW} \
+        ${CALLBACKS:+--callbacks} -- "${@:2}"
 }
 
 # The argument is `add` or `delete`.

@@ -225,3 +225,7 @@ traced. Invalid generators, whose own dropped packets cannot be reconciled, had 
 
 **Question.** At a survivor's load, a gateway's loop is 65% busy while it computes for 32% of the time: the rest is spent waiting for a core.
 Its own writes wake the host's tunnel, which one machine does not have. Does a higher priority or a longer tick remove that, and which causes of gaps remain?
+
+## Growth to 40,000 native calls
+
+**Question.** One machine has shown 9 hosts and 66 calls. When 57 hosts join in four minutes, do the pools take the calls as they come, with none refused or dropped?

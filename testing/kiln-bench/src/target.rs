@@ -105,7 +105,10 @@ pub(crate) fn list_gateways(
     resolve_gateways(&cluster.nodes, transport)
 }
 
-fn resolve_gateways(nodes: &[NodeSpec], transport: TransportKind) -> Result<Vec<GatewayAddress>> {
+pub(crate) fn resolve_gateways(
+    nodes: &[NodeSpec],
+    transport: TransportKind,
+) -> Result<Vec<GatewayAddress>> {
     let port = match transport {
         TransportKind::Ingest => return Ok(Vec::new()),
         TransportKind::Sip => Port::Sip,
@@ -172,8 +175,8 @@ pub fn read_ledger(cluster: &Cluster, findings: &Findings) -> Result<Vec<LedgerE
     search_ledger(cluster, &findings.build_ledger_filter())
 }
 
-/// Reads the ledger entries that match `filter`. Retries errors for up to 60 s.
-pub(crate) fn search_ledger(cluster: &Cluster, filter: &LedgerFilter) -> Result<Vec<LedgerEntry>> {
+/// Returns a client of the claims system, and a runtime for its requests.
+pub(crate) fn connect_claims(cluster: &Cluster) -> Result<(ClaimsClient, tokio::runtime::Runtime)> {
     let client = ClaimsClient::new(
         &cluster.config.get_claims_url()?,
         cluster.config.settings.claims.token.clone(),
@@ -181,6 +184,12 @@ pub(crate) fn search_ledger(cluster: &Cluster, filter: &LedgerFilter) -> Result<
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
+    Ok((client, runtime))
+}
+
+/// Reads the ledger entries that match `filter`. Retries errors for up to 60 s.
+pub(crate) fn search_ledger(cluster: &Cluster, filter: &LedgerFilter) -> Result<Vec<LedgerEntry>> {
+    let (client, runtime) = connect_claims(cluster)?;
     let search = async {
         loop {
             match client

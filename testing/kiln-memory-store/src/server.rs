@@ -104,7 +104,15 @@ impl Server {
     fn apply_update(&self, update: &IndexUpdate) {
         for (path, metadata) in update {
             if let Some(metadata) = metadata {
-                self.index.lock().insert(path.clone(), *metadata);
+                // Two servers can create an object at once. All must choose the same, or they forward in a loop.
+                let mut index = self.index.lock();
+                let entry = index.entry(path.clone()).or_insert(*metadata);
+                if metadata.server_index <= entry.server_index {
+                    *entry = *metadata;
+                }
+                if entry.server_index != self.own_index {
+                    self.objects.lock().remove(path);
+                }
             } else {
                 self.index.lock().remove(path);
                 self.objects.lock().remove(path);

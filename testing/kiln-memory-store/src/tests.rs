@@ -112,3 +112,15 @@ async fn retried_write_repairs_a_lost_index_update() {
     assert!(matches!(result, Err(Error::AlreadyExists { .. })));
     assert_eq!(second.head(&path).await.unwrap().size, 5);
 }
+
+#[tokio::test]
+async fn servers_agree_on_an_object_that_both_create_at_once() {
+    let [first, second] = start_two_servers(0).await;
+    for index in 0..20 {
+        let path = Path::from(format!("markers/{index}"));
+        let writes = (first.put(&path, "a".into()), second.put(&path, "b".into()));
+        futures::try_join!(writes.0, writes.1).unwrap();
+        first.put(&path, "c".into()).await.unwrap();
+        assert_eq!(second.get_range(&path, 0..1).await.unwrap(), "c");
+    }
+}

@@ -196,20 +196,21 @@ fn select_targets(cluster: &TestCluster, fault: &Fault) -> Result<Vec<NodeSpec>>
     if fault.role == FaultRole::Archive {
         return Ok(Vec::new());
     }
-    let mut candidates = cluster.local.supervisor.list_running_nodes();
-    candidates.retain(|(node, _)| {
-        fault.role.includes_kind(node.kind) && fault.zone.is_none_or(|zone| node.zone == zone)
-    });
+    let supervisor = &cluster.local.supervisor;
+    let running_nodes = supervisor.list_running_nodes().into_iter();
+    let mut candidates = fault.select_targets(running_nodes.map(|(node, _)| node).collect());
     ensure!(
         !candidates.is_empty(),
         "no process with the role {:?} is running there",
         fault.role
     );
     if matches!(fault.scope, Some(FaultScope::Zone | FaultScope::Cluster)) {
-        return Ok(candidates.into_iter().map(|(node, _)| node).collect());
+        return Ok(candidates);
     }
-    candidates.sort_by_cached_key(|(_, pid)| (read_cpu_seconds(*pid) * -1000.0) as i64);
-    let (busiest, _) = candidates.swap_remove(0);
+    candidates.sort_by_cached_key(|node| {
+        (supervisor.get_pid(&node.name).map_or(0.0, read_cpu_seconds) * -1000.0) as i64
+    });
+    let busiest = candidates.swap_remove(0);
     if fault.scope != Some(FaultScope::Machine) {
         return Ok(vec![busiest]);
     }

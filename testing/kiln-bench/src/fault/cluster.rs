@@ -20,7 +20,7 @@ pub(crate) struct TestCluster {
     pub local: LocalCluster,
     /// Carries only the traffic that a fault will affect.
     pub proxy: Proxy,
-    pub(super) cores: CorePlan,
+    pub cores: CorePlan,
     /// By replica name. Empty unless a fault fills a disk.
     pub(super) disks: BTreeMap<String, MemoryDisk>,
 }

@@ -42,7 +42,7 @@ impl FromStr for CoreAssignment {
     }
 }
 
-pub(super) struct CorePlan {
+pub(crate) struct CorePlan {
     cores_by_role: BTreeMap<&'static str, CpuSet>,
     /// Used only by the targets of a `starve` fault with a `core_count`.
     pub reserved_cores: Vec<usize>,

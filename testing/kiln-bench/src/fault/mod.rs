@@ -14,6 +14,6 @@ pub(crate) use self::apply::run_fault;
 pub(crate) use self::cluster::TestCluster;
 pub use self::cores::CoreAssignment;
 pub(crate) use self::proxy::{CARRIER_NAME, Proxy};
-pub(crate) use self::random_pauses::run_random_pauses;
+pub(crate) use self::random_pauses::PausedNodes;
 pub use self::random_pauses::{PauseUnit, RandomPause};
 pub use self::table::{Fault, FaultAction, FaultRole, FaultScope};

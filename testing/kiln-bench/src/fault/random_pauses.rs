@@ -8,14 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use kiln_cluster::{NodeKind, NodeSpec};
 use kiln_protocol::ZONE_COUNT;
 use nix::errno::Errno;
 use nix::sys::ptrace;
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid, waitpid};
 use nix::unistd::Pid;
+use rustix::thread::CpuSet;
 use serde::Deserialize;
 
-use super::cluster::TestCluster;
 use super::cores::list_cores;
 use super::table::FaultRole;
 use crate::LatencyHistogram;
@@ -52,6 +53,10 @@ pub enum PauseUnit {
 }
 
 impl RandomPause {
+    pub(crate) fn includes_node(&self, node: &NodeSpec) -> bool {
+        self.role.includes_kind(node.kind) && self.zone.is_none_or(|zone| zone == node.zone)
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(
             !matches!(self.role, FaultRole::Trunk | FaultRole::Archive),
@@ -66,78 +71,76 @@ impl RandomPause {
 }
 
 /// A process, or its threads on `core`.
-struct Target {
-    node_name: String,
+struct Target<'a> {
+    node: &'a NodeSpec,
     core: Option<usize>,
     pauses: Interruptions,
 }
 
-/// Applies `tables` from `start` until `is_finished` returns true. Returns the pauses' measured lengths.
-pub(crate) fn run_random_pauses(
-    cluster: &TestCluster,
-    tables: &[RandomPause],
-    seed: u64,
-    start: Instant,
-    is_finished: impl Fn() -> bool,
-) -> Result<LatencyHistogram> {
-    let targets = list_targets(cluster, tables)?;
-    let mut rng = derive_rng(seed, "random pauses", 0);
-    // The next pause of each target, by its start.
-    let mut schedule = BTreeMap::new();
-    let mut schedule_pause = |schedule: &mut BTreeMap<_, _>, index: usize, time| {
-        let interval = targets[index].pauses.draw_after(time, &mut rng);
-        schedule.insert((interval.start, index), interval);
-    };
-    (0..targets.len()).for_each(|index| schedule_pause(&mut schedule, index, Duration::ZERO));
-    let mut threads = StoppedThreads::default();
-    while !is_finished() {
-        threads.release_due_threads();
-        let mut wake_time = Instant::now() + MAX_SLEEP;
-        match schedule.first_entry() {
-            Some(entry) if start + entry.get().start <= Instant::now() => {
-                let ((_, index), interval) = entry.remove_entry();
-                let target = &targets[index];
-                if let Some(pid) = cluster.local.supervisor.get_pid(&target.node_name) {
-                    threads.stop_threads(pid, target.core, get_length(&interval))?;
-                }
-                schedule_pause(&mut schedule, index, interval.end);
-                continue;
-            }
-            Some(entry) => wake_time = wake_time.min(start + entry.get().start),
-            None => {}
-        }
-        let wake_time = threads.get_deadline().unwrap_or(wake_time).min(wake_time);
-        std::thread::sleep(wake_time.saturating_duration_since(Instant::now()));
-    }
-    // The kernel releases the remaining threads when this one ends.
-    Ok(threads.lengths)
+/// The nodes of this machine.
+pub(crate) struct PausedNodes<'a> {
+    pub nodes: &'a [NodeSpec],
+    pub get_cores: &'a dyn Fn(NodeKind) -> CpuSet,
+    pub find_pid: &'a dyn Fn(&NodeSpec) -> Option<u32>,
 }
 
-fn list_targets(cluster: &TestCluster, tables: &[RandomPause]) -> Result<Vec<Target>> {
-    let mut targets = Vec::new();
-    for (number, table) in (1..).zip(tables) {
-        let previous_count = targets.len();
-        for node in cluster.local.cluster.nodes.iter().filter(|node| {
-            table.role.includes_kind(node.kind) && table.zone.is_none_or(|zone| zone == node.zone)
-        }) {
-            let node_cores = list_cores(&cluster.cores.get_node_cores(node.kind));
-            let cores = match table.unit {
-                PauseUnit::Process => vec![None],
-                PauseUnit::Core => node_cores.into_iter().map(Some).collect(),
-            };
-            targets.extend(cores.into_iter().map(|core| Target {
-                node_name: node.name.clone(),
-                core,
-                pauses: table.pauses,
-            }));
+impl PausedNodes<'_> {
+    /// Applies `tables` from `start` until `is_finished` returns true. Returns the pauses' measured lengths.
+    pub fn run_pauses(
+        &self,
+        tables: &[RandomPause],
+        seed: u64,
+        start: Instant,
+        is_finished: impl Fn() -> bool,
+    ) -> Result<LatencyHistogram> {
+        let targets = self.list_targets(tables);
+        let mut rng = derive_rng(seed, "random pauses", 0);
+        // The next pause of each target, by its start.
+        let mut schedule = BTreeMap::new();
+        let mut schedule_pause = |schedule: &mut BTreeMap<_, _>, index: usize, time| {
+            let interval = targets[index].pauses.draw_after(time, &mut rng);
+            schedule.insert((interval.start, index), interval);
+        };
+        (0..targets.len()).for_each(|index| schedule_pause(&mut schedule, index, Duration::ZERO));
+        let mut threads = StoppedThreads::default();
+        while !is_finished() {
+            threads.release_due_threads();
+            let mut wake_time = Instant::now() + MAX_SLEEP;
+            match schedule.first_entry() {
+                Some(entry) if start + entry.get().start <= Instant::now() => {
+                    let ((_, index), interval) = entry.remove_entry();
+                    let target = &targets[index];
+                    if let Some(pid) = (self.find_pid)(target.node) {
+                        threads.stop_threads(pid, target.core, get_length(&interval))?;
+                    }
+                    schedule_pause(&mut schedule, index, interval.end);
+                    continue;
+                }
+                Some(entry) => wake_time = wake_time.min(start + entry.get().start),
+                None => {}
+            }
+            let wake_time = threads.get_deadline().unwrap_or(wake_time).min(wake_time);
+            std::thread::sleep(wake_time.saturating_duration_since(Instant::now()));
         }
-        ensure!(
-            targets.len() > previous_count,
-            "random_pause {number}: no process has the role {:?} there",
-            table.role
-        );
+        // The kernel releases the remaining threads when this one ends.
+        Ok(threads.lengths)
     }
-    Ok(targets)
+
+    fn list_targets(&self, tables: &[RandomPause]) -> Vec<Target<'_>> {
+        let mut targets = Vec::new();
+        for table in tables {
+            for node in self.nodes.iter().filter(|node| table.includes_node(node)) {
+                let node_cores = list_cores(&(self.get_cores)(node.kind));
+                let cores = match table.unit {
+                    PauseUnit::Process => vec![None],
+                    PauseUnit::Core => node_cores.into_iter().map(Some).collect(),
+                };
+                let pauses = table.pauses;
+                targets.extend(cores.into_iter().map(|core| Target { node, core, pauses }));
+            }
+        }
+        targets
+    }
 }
 
 struct StoppedThread {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiln_check::GatewayFaultKind;
-use kiln_cluster::NodeKind;
+use kiln_cluster::{NodeKind, NodeSpec};
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ pub struct Fault {
     pub core_count: Option<std::num::NonZeroU8>,
     pub free_mib: Option<u32>,
     pub capacity_share: Option<f64>,
+    pub target_share: Option<f64>,
 }
 
 /// What happens to the target.
@@ -239,6 +240,15 @@ impl Fault {
                 "must be from 0.01 to 100, and needs an `at_s` above 0 to measure the load",
             ),
             (
+                self.target_share.is_none_or(|share| {
+                    (0.01..1.0).contains(&share)
+                        && self.capacity_share.is_none()
+                        && matches!(self.scope, Some(FaultScope::Zone | FaultScope::Cluster))
+                }),
+                "target_share",
+                "must be from 0.01 to below 1, needs the scope `zone` or `cluster`, and excludes `capacity_share`",
+            ),
+            (
                 !is_throttling || self.role == FaultRole::Log,
                 "role",
                 "`throttle_disk` applies only to the role `log`",
@@ -273,7 +283,20 @@ impl Fault {
 
     /// Returns whether the fault declares a capacity below the admitted load, so that calls may be shed.
     pub(crate) fn is_shortage(&self) -> bool {
-        self.capacity_share.is_some_and(|share| share < 1.0)
+        (self.capacity_share.or(self.target_share)).is_some_and(|share| share < 1.0)
+    }
+
+    /// Returns those of `nodes` that have the fault's role and zone, or an even `target_share` of them.
+    pub(crate) fn select_targets(&self, mut nodes: Vec<NodeSpec>) -> Vec<NodeSpec> {
+        nodes.retain(|node| {
+            self.role.includes_kind(node.kind) && self.zone.is_none_or(|zone| zone == node.zone)
+        });
+        let count_targets =
+            |count: u32| (f64::from(count) * self.target_share.unwrap_or(1.0)).round();
+        (nodes.into_iter().zip(0..))
+            .filter(|(_, index)| count_targets(index + 1) > count_targets(*index))
+            .map(|(node, _)| node)
+            .collect()
     }
 
     /// Returns whether `capacity_share` is of a model pool's busy slots.

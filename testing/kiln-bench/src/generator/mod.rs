@@ -15,6 +15,7 @@ use kiln_protocol::{CallId, Timestamp, ZONE_COUNT};
 use serde::{Deserialize, Serialize};
 
 use self::calls::{CallState, CallTable};
+pub(crate) use self::population::find_shard_index;
 use self::population::{Identity, Population};
 use self::waiting::{DetachedLine, Person, Promises};
 use self::wheel::TimerWheel;

@@ -70,6 +70,20 @@ pub(super) struct Population {
     arrival_rng: SmallRng,
 }
 
+/// Returns which of `shard_count` shards plays the caller whose number is `caller_number`.
+pub(crate) fn find_shard_index(
+    caller_number: &str,
+    slot_count: u64,
+    shard_count: usize,
+) -> Option<usize> {
+    let caller_index: u64 = caller_number.get("+1".len() + 5..)?.parse().ok()?;
+    let item_index = match caller_index % 2 {
+        0 => (caller_index / 2).checked_rem(slot_count)?,
+        _ => caller_index / 2,
+    };
+    Some(item_index as usize % shard_count)
+}
+
 impl Population {
     pub fn new(
         settings: &GeneratorSettings,
@@ -274,4 +288,38 @@ impl Identity {
 
 fn draw_index(weights: impl Iterator<Item = f64>, rng: &mut SmallRng) -> usize {
     rng.sample(WeightedIndex::new(weights).expect("validated weights sum to 1"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn number_names_the_shard_of_a_caller_in_a_slot_and_of_an_arrival() {
+        let workload = Workload::load("overload".as_ref()).unwrap();
+        let mut settings = GeneratorSettings {
+            schedule: Schedule::new(&workload, 20, 1.0),
+            workload,
+            scores: kiln_models::Profile::load(None).unwrap().end_of_turn_score,
+            start: kiln_protocol::Timestamp::ZERO,
+            shard: Shard { index: 0, count: 3 },
+            number_prefix: 7,
+        };
+        for index in 0..3 {
+            settings.shard.index = index;
+            let (workload, schedule) = (settings.workload.clone(), settings.schedule.clone());
+            let mut population = Population::new(&settings, workload.into(), schedule.into());
+            let (mut caller_count, slot_count) = (0, settings.schedule.get_slot_count());
+            while let Some(time) = population.get_deadline() {
+                if let Some((identity, persona)) = population.poll_dial(time) {
+                    let shard_index = find_shard_index(&identity.caller_number, slot_count, 3);
+                    assert_eq!(shard_index, Some(index as usize));
+                    let (end, counts) = (time + Duration::from_secs(5), &mut Default::default());
+                    population.handle_call_end(end, identity, persona, false, counts);
+                    caller_count += 1;
+                }
+            }
+            assert!(caller_count > slot_count, "{caller_count}");
+        }
+    }
 }

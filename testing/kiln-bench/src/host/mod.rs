@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::faults::{check_host_fault, list_fault_targets};
+pub(crate) use self::faults::{TARGET_LEAD, check_host_fault};
 pub(crate) use self::floor::SenderGaps;
 pub use self::monitor::{MonitorOptions, monitor_host};
 pub(crate) use self::packets::PacketArrivals;
@@ -37,6 +37,7 @@ pub struct HostMeasurements {
     /// The gaps of other hosts' bare senders as they arrived here, by host.
     pub(crate) received_gaps: BTreeMap<String, SenderGaps>,
     pub(crate) packet_arrivals: Option<PacketArrivals>,
+    pub(crate) random_pauses: crate::LatencyHistogram,
     /// Reasons why the run is invalid.
     pub(crate) problems: Vec<String>,
 }

@@ -1,20 +1,20 @@
 //! One machine's part in a run on a cluster, other than playing callers.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kiln_cluster::{Cluster, NodeKind};
 use kiln_net::read_clock;
-use kiln_protocol::node::Role;
 
-use super::faults::apply_host_fault;
+use super::faults::{apply_host_fault, apply_host_pauses};
 use super::floor::{receive_packets, send_packets};
 use super::packets::{ArrivalCount, PacketArrivals};
+use super::sampler::list_own_nodes;
 use super::{HostMeasurements, HostSampler};
 use crate::generator::PAYOUT_RESULT_TIMEOUT;
 use crate::run::{RunOptions, join_thread};
-use crate::target::{TransportKind, list_gateways};
+use crate::target::{TransportKind, resolve_gateways};
 
 /// After [`PAYOUT_RESULT_TIMEOUT`], the last calls have this long to end.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,13 +57,10 @@ pub fn monitor_host(
     let schedule = &options.build_schedule(&workload);
     let (start_unix_s, start) = options.choose_start()?;
     let end = start + schedule.get_end();
+    let list_nodes = &|| list_own_nodes(cluster, host);
     let sampler = HostSampler {
         cluster,
-        nodes: cluster
-            .nodes
-            .iter()
-            .filter(|node| node.host == host)
-            .collect(),
+        list_nodes,
         schedule,
         start,
     };
@@ -72,7 +69,7 @@ pub fn monitor_host(
         start_unix_s,
         ..HostMeasurements::default()
     };
-    let initial_arrivals = read_arrivals(&sampler, options.transport)?;
+    let initial_arrivals = read_arrivals(&sampler)?;
     std::thread::scope(|scope| {
         let sender = floor_receiver
             .map(|receiver| scope.spawn(move || send_packets(host, receiver, start..end)));
@@ -85,6 +82,7 @@ pub fn monitor_host(
                 scope.spawn(move || apply_host_fault(cluster, host, fault, period))
             })
             .collect();
+        let pauses = scope.spawn(|| apply_host_pauses(cluster, host, &workload, start..end));
         measurements.samples = sampler.sample_run(|deadline| {
             std::thread::sleep(deadline - read_clock());
             true
@@ -100,42 +98,31 @@ pub fn monitor_host(
                 )),
             }
         }
+        measurements.random_pauses = join_thread(pauses)?;
         measurements.sent_gaps = sender.map(join_thread).transpose()?;
         measurements.received_gaps = receiver.map(join_thread).transpose()?.unwrap_or_default();
         anyhow::Ok(())
     })?;
-    if let Some((address, initial_count)) = initial_arrivals {
+    let gateways = resolve_gateways(&list_nodes(), options.transport)?;
+    if let (Some(initial_count), Some(gateway), TransportKind::Sip) =
+        (initial_arrivals, gateways.first(), options.transport)
+    {
         std::thread::sleep(end + PAYOUT_RESULT_TIMEOUT + HANG_UP_TIMEOUT - read_clock());
-        measurements.packet_arrivals = read_arrivals(&sampler, options.transport)?
-            .and_then(|(_, count)| count.count_since(&initial_count))
+        measurements.packet_arrivals = read_arrivals(&sampler)?
+            .and_then(|count| count.count_since(&initial_count))
             .map(|packet_count| PacketArrivals {
-                address,
+                address: gateway.address.ip(),
                 packet_count,
             });
     }
     Ok(measurements)
 }
 
-/// Returns `None` unless the host has SIP gateways, which all answer.
-fn read_arrivals(
-    sampler: &HostSampler,
-    transport: TransportKind,
-) -> Result<Option<(IpAddr, ArrivalCount)>> {
-    let gateway = (sampler.nodes.iter()).find(|node| node.kind == NodeKind::Gateway);
-    let (Some(gateway), TransportKind::Sip) = (gateway, transport) else {
-        return Ok(None);
-    };
-    let listeners = list_gateways(sampler.cluster, transport)?;
-    let listener = listeners.iter().find(|other| other.name == gateway.name);
-    let statuses = sampler.fetch_statuses(STATUS_TIMEOUT)?;
-    let (Some(listener), Some(mut statuses)) =
-        (listener, statuses.into_iter().collect::<Option<Vec<_>>>())
-    else {
-        return Ok(None);
-    };
-    statuses.retain(|status| status.member.role() == Role::Gateway);
-    Ok(Some((
-        listener.address.ip(),
-        ArrivalCount::read(&statuses)?,
-    )))
+/// Returns `None` unless all gateways of the host answer.
+fn read_arrivals(sampler: &HostSampler) -> Result<Option<ArrivalCount>> {
+    let mut gateways = (sampler.list_nodes)();
+    gateways.retain(|node| node.kind == NodeKind::Gateway);
+    let statuses = sampler.fetch_statuses(&gateways, STATUS_TIMEOUT)?;
+    let statuses: Option<Vec<_>> = statuses.into_iter().collect();
+    statuses.as_deref().map(ArrivalCount::read).transpose()
 }

@@ -50,7 +50,8 @@ impl ArrivalCount {
 
     /// Returns `None` if a gateway has restarted since `earlier`, which loses its count.
     pub fn count_since(&self, earlier: &Self) -> Option<u64> {
-        (self.process_ids == earlier.process_ids).then(|| self.packet_count - earlier.packet_count)
+        (self.process_ids.starts_with(&earlier.process_ids))
+            .then(|| self.packet_count - earlier.packet_count)
     }
 }
 

@@ -23,8 +23,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(450);
 
 pub(crate) struct HostSampler<'a> {
     pub cluster: &'a Cluster,
-    /// The nodes on this machine.
-    pub nodes: Vec<&'a NodeSpec>,
+    /// Lists the nodes that this machine has now.
+    pub list_nodes: &'a (dyn Fn() -> Vec<NodeSpec> + Sync),
     pub schedule: &'a Schedule,
     pub start: Timestamp,
 }
@@ -36,20 +36,20 @@ impl HostSampler<'_> {
             let statuses = scope.spawn(|| self.sample_statuses(&wait_until));
             let mut samples = self.sample_usage(&wait_until)?;
             let series = statuses.join().expect("the sampler does not panic")?;
-            for (node, series) in self.iter_members().zip(series) {
-                self.add_member_samples(node, &series, &mut samples);
+            for (node, series) in series.values() {
+                self.add_member_samples(node, series, &mut samples);
             }
             Ok(samples)
         })
     }
 
-    pub(super) fn iter_members(&self) -> impl Iterator<Item = &NodeSpec> {
-        (self.nodes.iter().copied()).filter(|node| node.kind.is_member())
-    }
-
-    /// Returns the status of each member that answers within `timeout`.
-    pub(super) fn fetch_statuses(&self, timeout: Duration) -> Result<Vec<Option<NodeStatus>>> {
-        let members = self.iter_members();
+    /// Returns the status of each of `members` that answers within `timeout`.
+    pub(super) fn fetch_statuses(
+        &self,
+        members: &[NodeSpec],
+        timeout: Duration,
+    ) -> Result<Vec<Option<NodeStatus>>> {
+        let members = members.iter();
         let addresses: Vec<_> = members.map(|node| node.get_address(Port::Main)).collect();
         let addresses = addresses.iter().map(String::as_str);
         let statuses = kiln_net::fetch_statuses(addresses, &self.cluster.access, timeout)?;
@@ -92,30 +92,32 @@ impl HostSampler<'_> {
     }
 
     /// Returns the totals of each running node, by process id.
-    fn read_usage(&self) -> BTreeMap<i32, (&NodeSpec, ProcessUsage)> {
+    fn read_usage(&self) -> BTreeMap<i32, (NodeSpec, ProcessUsage)> {
         let read_node = |node| {
-            let pid = read_pid(self.cluster, node)?;
+            let pid = read_pid(self.cluster, &node)?;
             Some((pid, (node, ProcessUsage::read(pid)?)))
         };
-        self.nodes.iter().copied().filter_map(read_node).collect()
+        (self.list_nodes)()
+            .into_iter()
+            .filter_map(read_node)
+            .collect()
     }
 
-    /// Returns the series of each member.
+    /// Returns the series of each member, by its name.
     fn sample_statuses(
         &self,
         wait_until: impl Fn(Timestamp) -> bool,
-    ) -> Result<Vec<Vec<StatusSample>>> {
-        let mut all_series = vec![Vec::new(); self.iter_members().count()];
+    ) -> Result<BTreeMap<String, (NodeSpec, Vec<StatusSample>)>> {
+        let mut all_series = BTreeMap::new();
         let mut time = Duration::ZERO;
-        while time <= self.schedule.get_end()
-            && !all_series.is_empty()
-            && wait_until(self.start + time)
-        {
+        while time <= self.schedule.get_end() && wait_until(self.start + time) {
             let time_s = (read_clock() - self.start).as_secs_f64();
-            for (series, status) in all_series
-                .iter_mut()
-                .zip(self.fetch_statuses(STATUS_TIMEOUT)?)
-            {
+            let mut members = (self.list_nodes)();
+            members.retain(|node| node.kind.is_member());
+            let statuses = self.fetch_statuses(&members, STATUS_TIMEOUT)?;
+            for (node, status) in members.into_iter().zip(statuses) {
+                let (_, series) =
+                    (all_series.entry(node.name.clone())).or_insert((node, Vec::new()));
                 series.push(StatusSample::new(time_s, status.as_ref(), series.last()));
             }
             time += match self
@@ -170,6 +172,18 @@ impl HostSampler<'_> {
                 }));
         }
     }
+}
+
+/// Lists the nodes of `host`, which must be this machine. A pool's host has none until it joins.
+pub(super) fn list_own_nodes(cluster: &Cluster, host: &str) -> Vec<NodeSpec> {
+    let mut config = cluster.config.clone();
+    config.hosts_path = Some(config.get_hosts_path(host));
+    let mut nodes = match config.refresh_hosts() {
+        Ok(()) => config.topology.list_nodes(),
+        Err(_) => cluster.nodes.clone(),
+    };
+    nodes.retain(|node| node.host == host);
+    nodes
 }
 
 /// Returns the process id that the supervisor recorded for `node`.

@@ -147,6 +147,9 @@ impl RunTotals {
     fn add_hosts(&mut self, first_shard: &Measurements) {
         self.hosts.extend(first_shard.local_host.clone());
         (self.problems).extend(self.hosts.iter().flat_map(|host| host.problems.clone()));
+        for host in &self.hosts {
+            self.totals.random_pauses.merge(&host.random_pauses);
+        }
         for (index, target_hosts) in &first_shard.host_faults {
             let has_applied = |name: &&String| {
                 (self.hosts.iter())

@@ -9,7 +9,7 @@ use kiln_cluster::NodeSpec;
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 
-use crate::fault::{CARRIER_NAME, Fault, TestCluster, run_fault, run_random_pauses};
+use crate::fault::{CARRIER_NAME, Fault, PausedNodes, TestCluster, run_fault};
 use crate::transport::GatewayAddress;
 use crate::{LatencyHistogram, Workload};
 
@@ -61,7 +61,12 @@ impl FaultInjector<'_> {
         is_finished: impl Fn() -> bool,
     ) -> Result<LatencyHistogram> {
         let (tables, start) = (&workload.random_pauses, self.get_start_instant());
-        run_random_pauses(self.cluster, tables, workload.seed, start, is_finished)
+        let nodes = PausedNodes {
+            nodes: &self.cluster.local.cluster.nodes,
+            get_cores: &|kind| self.cluster.cores.get_node_cores(kind),
+            find_pid: &|node| self.cluster.local.supervisor.get_pid(&node.name),
+        };
+        nodes.run_pauses(tables, workload.seed, start, is_finished)
     }
 
     fn get_start_instant(&self) -> Instant {

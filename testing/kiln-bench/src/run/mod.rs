@@ -10,14 +10,14 @@ mod options;
 mod sampler;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use kiln_check::ClusterChecker;
 use kiln_cluster::{Cluster, LocalOptions};
 use kiln_net::read_clock;
@@ -33,12 +33,14 @@ pub use self::options::{FaultWindow, RunOptions};
 use self::sampler::Sampler;
 use crate::fault::{CARRIER_NAME, FaultRole, Proxy, TestCluster};
 use crate::generator::GeneratorSettings;
-use crate::host::{HostMeasurements, HostSampler, list_fault_targets};
+use crate::host::{HostMeasurements, HostSampler, TARGET_LEAD};
 use crate::metrics::Merge;
 use crate::random::derive_seed;
 use crate::report::{Measurements, RunDescription};
 use crate::schedule::Schedule;
-use crate::target::{TransportKind, check_running, find_endpoints, list_gateways, open_log_reader};
+use crate::target::{
+    TransportKind, check_running, find_endpoints, list_gateways, open_log_reader, resolve_gateways,
+};
 use crate::transport::{
     CarrierPath, Endpoints, GatewayAddress, MoveLimit, OutboundTrunk, TwilioApi,
 };
@@ -63,8 +65,13 @@ pub fn run_benchmark(
     if let Some(path) = &options.cluster {
         let cluster = Cluster::load(path)?;
         check_running(&cluster)?;
-        return Run::new(options, &workload, &cluster, None, None)?
-            .collect_measurements(save_measurements);
+        let mut run = Run::new(options, &workload, &cluster, None, None)?;
+        if !options.trunks.is_empty() {
+            let (index, slot_count) = (options.get_shard().index, run.schedule.get_slot_count());
+            let trunk = OutboundTrunk::bind(options.trunks.clone(), index as usize, slot_count)?;
+            run.carrier_path.outbound_trunk = Some(Arc::new(trunk));
+        }
+        return run.collect_measurements(save_measurements);
     }
     eprintln!("Starting a local cluster for {} calls", options.calls);
     let twilio_api = (options.transport == TransportKind::Twilio)
@@ -76,7 +83,7 @@ pub fn run_benchmark(
     };
     let outbound_trunk = (options.transport == TransportKind::Sip
         && workload.overflow.has_callbacks())
-    .then(OutboundTrunk::bind)
+    .then(|| OutboundTrunk::bind(vec![(Ipv4Addr::LOCALHOST, 0).into()], 0, 1))
     .transpose()?;
     if options.transport != TransportKind::Ingest {
         let trunk_uri = outbound_trunk
@@ -169,6 +176,13 @@ impl<'a> Run<'a> {
             endpoints => endpoints,
         };
         options.check_gateway_names(cluster)?;
+        for (number, table) in (1..).zip(&workload.random_pauses) {
+            ensure!(
+                cluster.nodes.iter().any(|node| table.includes_node(node)),
+                "random_pause {number}: no process has the role {:?} there",
+                table.role
+            );
+        }
         let schedule = options.build_schedule(workload);
         let carrier_path = workload.carrier_network.as_ref().map(|network| {
             let period = read_clock()..read_clock() + schedule.get_end() + CARRIER_PATH_MARGIN;
@@ -352,43 +366,50 @@ impl<'a> Run<'a> {
         generators
     }
 
-    /// Tells the checker about the faults that others apply, and notes which hosts must apply them.
-    fn record_external_faults(
+    /// Tells the checker about each fault that hosts apply, shortly before it, and notes those hosts.
+    fn record_host_faults(
         &self,
         start: Timestamp,
         checker: &ClusterChecker,
+        monitor: &Monitor,
         measurements: &mut Measurements,
-    ) {
-        let record_fault = |name: &str, interval: &Range<Duration>, kind| {
-            if let Some(gateway) = self
-                .all_gateways
-                .iter()
-                .find(|gateway| gateway.name == name)
-            {
-                let period = start + interval.start..start + interval.end;
-                checker.record_gateway_fault(gateway.address, period, kind);
-            }
-        };
-        for window in &self.options.fault_windows {
-            (window.gateways.iter())
-                .for_each(|(name, kind)| record_fault(name, &window.interval, *kind));
-        }
-        for (index, fault) in self.workload.faults.iter().enumerate() {
-            if self.local_cluster.is_some() || fault.role == FaultRole::Trunk {
-                continue;
-            }
-            let targets = list_fault_targets(self.cluster, fault);
+    ) -> Result<()> {
+        let mut faults = Vec::from_iter(self.workload.faults.iter().enumerate());
+        faults.retain(|(_, fault)| fault.role != FaultRole::Trunk);
+        faults.sort_by(|(_, first), (_, second)| first.at_s.total_cmp(&second.at_s));
+        for (index, fault) in faults {
+            let interval = fault.get_interval(self.options.duration_scale);
+            let period = start + interval.start..start + interval.end;
+            monitor.wait_until(period.start - TARGET_LEAD);
+            let mut nodes = self.cluster.to_refreshed()?.nodes;
+            nodes.sort_by(|first, second| first.host.cmp(&second.host));
+            let targets = Vec::from_iter(
+                (nodes.chunk_by(|first, second| first.host == second.host))
+                    .flat_map(|nodes| fault.select_targets(nodes.to_vec())),
+            );
             if targets.is_empty() {
                 (measurements.problems)
                     .push(format!("fault {} has no target in the cluster", index + 1));
             }
             let hosts = targets.iter().map(|node| node.host.clone()).collect();
             measurements.host_faults.insert(index, hosts);
-            let interval = fault.get_interval(self.options.duration_scale);
             if let Some(kind) = fault.action.get_gateway_fault_kind() {
-                targets
-                    .iter()
-                    .for_each(|node| record_fault(&node.name, &interval, kind));
+                for gateway in resolve_gateways(&targets, self.options.transport)? {
+                    checker.record_gateway_fault(gateway.address, period.clone(), kind);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the checker about the gateways that `--fault-window` names.
+    fn record_declared_faults(&self, start: Timestamp, checker: &ClusterChecker) {
+        for window in &self.options.fault_windows {
+            let period = start + window.interval.start..start + window.interval.end;
+            for (name, kind) in &window.gateways {
+                for gateway in (self.all_gateways.iter()).filter(|gateway| gateway.name == *name) {
+                    checker.record_gateway_fault(gateway.address, period.clone(), *kind);
+                }
             }
         }
     }
@@ -401,7 +422,8 @@ impl<'a> Run<'a> {
         monitor: &Monitor,
         measurements: &mut Measurements,
     ) -> Result<()> {
-        self.record_external_faults(start, checker, measurements);
+        self.record_declared_faults(start, checker);
+        let list_nodes = &|| self.cluster.nodes.clone();
         let is_first_shard = measurements.shard.index == 0;
         let initial_drop_counts = DropCounts::read()?;
         let mut sampler = Sampler::new(
@@ -421,7 +443,7 @@ impl<'a> Run<'a> {
             let host_sampling = self.local_cluster.map(|_| {
                 let sampler = HostSampler {
                     cluster: self.cluster,
-                    nodes: self.cluster.nodes.iter().collect(),
+                    list_nodes,
                     schedule: &self.schedule,
                     start,
                 };
@@ -432,10 +454,14 @@ impl<'a> Run<'a> {
                 let is_finished = move || read_clock() >= end || monitor.is_aborted();
                 scope.spawn(move || injector.run_random_pauses(self.workload, is_finished))
             });
-            let fault_errors = injector
-                .as_ref()
-                .map(|injector| self.inject_faults(injector, monitor, &mut measurements.problems))
-                .unwrap_or_default();
+            let fault_errors = match &injector {
+                Some(injector) => self.inject_faults(injector, monitor, &mut measurements.problems),
+                None => {
+                    let result = self.record_host_faults(start, checker, monitor, measurements);
+                    (measurements.problems).extend(result.err().map(|error| format!("{error:#}")));
+                    Vec::new()
+                }
+            };
             if is_first_shard {
                 measurements.totals.faults_scheduled =
                     (self.workload.faults.len() + self.options.fault_windows.len()) as u64;

@@ -95,6 +95,15 @@ pub struct RunOptions {
         help_heading = "Running cluster"
     )]
     pub fault_windows: Vec<FaultWindow>,
+    /// Answers SIP callbacks: the UDP address of each shard, in order. The first is the cluster's `overflow.callback.sip_trunk`
+    #[arg(
+        long,
+        value_name = "ADDRESS:PORT",
+        value_delimiter = ',',
+        requires = "cluster",
+        help_heading = "Running cluster"
+    )]
+    pub trunks: Vec<std::net::SocketAddr>,
     /// Deletes the archived audio of this run's calls once it is checked. Only shard 0 needs it
     #[arg(long, requires = "cluster", help_heading = "Running cluster")]
     pub delete_audio: bool,
@@ -114,6 +123,13 @@ impl RunOptions {
                 || self.transport != TransportKind::Twilio
                 || self.cluster.is_none(),
             "--redundant-media: a running cluster asks for the second Twilio stream itself; set gateway.twilio.redundant_stream"
+        );
+        ensure!(
+            self.trunks.is_empty()
+                || self
+                    .shard
+                    .is_none_or(|shard| shard.count as usize == self.trunks.len()),
+            "--trunks needs one address for each shard"
         );
         let mut workload = Workload::load(&self.workload)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
@@ -135,9 +151,12 @@ impl RunOptions {
         }
         let path = self.workload.display();
         ensure!(
-            self.cluster.is_none()
-                || (workload.random_pauses.is_empty() && workload.clocks.is_none()),
-            "{path}: random_pause and clocks need a local cluster"
+            self.cluster.is_none() || workload.clocks.is_none(),
+            "{path}: clocks need a local cluster"
+        );
+        ensure!(
+            self.cluster.is_none() || has_monitors || workload.random_pauses.is_empty(),
+            "{path}: random_pause needs a local cluster, or --shard and a --monitor on each host"
         );
         ensure!(
             self.transport != TransportKind::Ingest || workload.carrier_network.is_none(),

@@ -1,9 +1,12 @@
 //! Routes the platform's outbound calls to the generator thread that plays the called person.
 
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Mutex, mpsc};
 
+use anyhow::{Context, Result, ensure};
 use rustc_hash::FxHashMap;
+
+use crate::generator::find_shard_index;
 
 /// By phone number, where to send the request `T` that calls it.
 #[derive(Debug)]
@@ -31,24 +34,70 @@ impl<T> Directory<T> {
 /// A datagram and its source.
 pub(super) type Datagram = (Vec<u8>, SocketAddr);
 
-/// The loopback port to which a local cluster's gateways send their outbound INVITEs.
+/// The port to which the gateways send their outbound INVITEs. The first shard's receives them all, and
+/// relays each to the shard that plays the called person, behind a line with its source.
 #[derive(Debug)]
 pub struct OutboundTrunk {
-    pub(super) socket: UdpSocket,
+    socket: UdpSocket,
+    /// By shard.
+    addresses: Vec<SocketAddr>,
+    shard_index: usize,
+    slot_count: u64,
     pub(super) directory: Directory<Datagram>,
 }
 
 impl OutboundTrunk {
-    pub(crate) fn bind() -> std::io::Result<Self> {
-        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+    pub(crate) fn bind(
+        addresses: Vec<SocketAddr>,
+        shard_index: usize,
+        slot_count: u64,
+    ) -> Result<Self> {
+        let address = addresses[shard_index];
+        let socket =
+            UdpSocket::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         socket.set_nonblocking(true)?;
         Ok(Self {
             socket,
+            addresses,
+            shard_index,
+            slot_count,
             directory: Directory::default(),
         })
     }
 
     pub(crate) fn build_uri(&self) -> std::io::Result<String> {
         Ok(format!("sip:{}", self.socket.local_addr()?))
+    }
+
+    /// Passes each request that has arrived to the shard or thread of the number that `parse_number` finds in it.
+    pub(super) fn route_requests(
+        &self,
+        buffer: &mut [u8],
+        parse_number: impl Fn(&[u8]) -> Result<String>,
+    ) -> Result<()> {
+        while let Ok((length, mut source)) = self.socket.recv_from(buffer) {
+            let mut request = str::from_utf8(&buffer[..length])?;
+            if self.shard_index > 0 {
+                let (line, rest) = request
+                    .split_once('\n')
+                    .context("a request was not relayed")?;
+                (source, request) = (line.parse()?, rest);
+            }
+            let number = parse_number(request.as_bytes())?;
+            match find_shard_index(&number, self.slot_count, self.addresses.len()) {
+                Some(index) if index != self.shard_index => {
+                    // The gateway repeats a request that is lost.
+                    let datagram = format!("{source}\n{request}");
+                    _ = self
+                        .socket
+                        .send_to(datagram.as_bytes(), self.addresses[index]);
+                }
+                _ => ensure!(
+                    (self.directory).forward_request(&number, (request.into(), source)),
+                    "the platform called {number}, which the overflow policy has not answered"
+                ),
+            }
+        }
+        Ok(())
     }
 }

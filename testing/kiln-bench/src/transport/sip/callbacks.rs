@@ -63,15 +63,10 @@ impl Callbacks {
         network: &Network,
         is_answered: impl Fn(&str) -> bool,
     ) -> Result<()> {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        while let Ok((length, source)) = self.trunk.socket.recv_from(&mut buffer) {
-            let request = Message::parse(&buffer[..length])?;
-            let number = parse_called_number(&request)?;
-            anyhow::ensure!(
-                (self.trunk.directory).forward_request(number, (buffer[..length].to_vec(), source)),
-                "the platform called {number}, which the overflow policy has not answered"
-            );
-        }
+        self.trunk
+            .route_requests(&mut [0; MAX_DATAGRAM_BYTES], |bytes| {
+                Ok(parse_called_number(&Message::parse(bytes)?)?.to_owned())
+            })?;
         while let Ok((bytes, source)) = self.requests.try_recv() {
             let request = Message::parse(&bytes)?;
             let (number, call_id) = (
