@@ -45,13 +45,17 @@ impl<Id: Copy + Eq> Client<Id> {
         if !call.tried_connections.is_empty() || candidates.iter().any(has_room) {
             candidates.retain(has_room);
         }
+        // A controller that has just joined is the emptiest, but answers only its share of the calls.
+        let answers_now = |other: &Candidate| !self.connections[other.index].is_ringing;
+        if candidates.iter().any(answers_now) {
+            candidates.retain(answers_now);
+        }
         let last_ranks = self.find_last_subset_ranks();
         for candidate in &mut candidates {
             let connection = &self.connections[candidate.index];
             let is_in_subset =
                 connection.subset_rank <= last_ranks[(connection.zone % ZONE_COUNT) as usize];
             candidate.affinity = match (connection.zone == zone, is_in_subset) {
-                _ if connection.is_ringing => Affinity::None,
                 (true, true) => Affinity::LocalSubset,
                 (false, true) => Affinity::RemoteSubset,
                 (true, false) => Affinity::Local,

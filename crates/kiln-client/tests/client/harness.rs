@@ -20,6 +20,7 @@ pub struct Controller {
     /// Handles its input but sends nothing.
     pub is_delayed: bool,
     pub is_overloaded: bool,
+    pub is_ringing: bool,
     /// The limit in `Downlink.load`. `None` reports no load.
     pub limit: Option<u32>,
     /// The calls of other clients in `Downlink.load`.
@@ -312,6 +313,7 @@ impl Controller {
             frames: std::mem::take(&mut self.frames).as_bytes().to_vec().into(),
             lacks_quorum: Some(self.lacks_quorum),
             is_overloaded: Some(self.is_overloaded),
+            is_ringing: Some(self.is_ringing),
             free_call_count: Some(self.capacity.saturating_sub(self.streams.len()) as u32),
             ..Default::default()
         }

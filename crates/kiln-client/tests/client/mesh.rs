@@ -56,3 +56,18 @@ fn controllers_are_evenly_loaded_by_few_clients_each_and_mostly_from_their_zone(
         assert!(local_count / 396 >= min_local_percentage, "{local_count}");
     }
 }
+
+#[test]
+fn emptiest_controller_gets_no_new_call_while_its_calls_ring_and_another_answers() {
+    for (ringing_count, expected_counts) in [(0, [20, 0]), (1, [0, 20]), (2, [20, 0])] {
+        let mut harness = Harness::with_settings(2, 1000, Default::default());
+        for (index, controller) in harness.controllers.iter_mut().enumerate() {
+            (controller.limit, controller.foreign_call_count) = (Some(1000), 500 * index as u32);
+            controller.is_ringing = index < ringing_count;
+        }
+        harness.advance_ms(100);
+        harness.open_calls(20);
+        let counts = [0, 1].map(|index| harness.controllers[index].streams.len());
+        assert_eq!(counts, expected_counts);
+    }
+}
