@@ -60,8 +60,23 @@ pub struct LoadHint {
     pub is_tts_saturated: bool,
     /// An interrupted reply would have to wait for a `tts` slot.
     pub has_tts_backlog: bool,
+    /// What the first `tts` request of a reply should hold.
+    pub first_clause: FirstClause,
     /// The time that the `asr` workers declare for a final. It raises `final_timeout_ms`.
     pub asr_compute_ms: u32,
+}
+
+/// The size of a reply's first `tts` request. `journal/synthesis-load.md` compares them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FirstClause {
+    /// The whole reply if it arrives before its audio is needed, and otherwise its first words.
+    #[default]
+    Timely,
+    /// The whole reply, even if it then starts late. In a full pool, the rest would wait for a slot
+    /// in the middle of a sentence.
+    Whole,
+    /// Only the first words, because the pool cannot start whole replies in time.
+    Short,
 }
 
 /// Something that the host must do for a call.

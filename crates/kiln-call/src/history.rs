@@ -482,11 +482,6 @@ impl History {
         self.find_continued_turn(text.played).is_some()
     }
 
-    /// Returns whether the last reply asked for yes or no.
-    pub fn expects_yes_or_no(&self) -> bool {
-        self.expectation.kind() == AnswerKind::YesNo
-    }
-
     /// Returns the kind of answer that `text` was asked for.
     pub fn get_expectation(&self, text: &TurnText) -> Expectation {
         self.find_continued_turn(text.played)

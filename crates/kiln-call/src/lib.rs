@@ -39,7 +39,7 @@ mod transfers;
 
 pub use call::{Call, RestoredLog, SNAPSHOT_FORMAT, SnapshotError, Snapshotter};
 pub use commit::{CommittedAction, Receipt};
-pub use context::{Context, LoadHint, Output};
+pub use context::{Context, FirstClause, LoadHint, Output};
 pub use desks::{AGENT_FALLBACK, DEFAULT_DESK, Desk, Desks};
 pub use metrics::Metrics;
 pub use playout::{FenceTracker, Stamp};

@@ -10,7 +10,7 @@ use kiln_bench::{LatencyHistogram, Schedule, Workload};
 use kiln_controller::Settings;
 use kiln_models::Profile;
 use kiln_protocol::node::Stage;
-use kiln_sim::{Coverage, Protocol, Scenario, run_scenarios};
+use kiln_sim::{Coverage, Scenario, run_scenarios};
 
 /// Prints the figures of all seeds together.
 #[derive(Parser)]
@@ -27,9 +27,6 @@ struct Arguments {
     /// One run for each.
     #[arg(long, default_value = "1", value_delimiter = ',')]
     seeds: Vec<u64>,
-    /// Calls arrive by SIP instead of the native protocol.
-    #[arg(long)]
-    sip: bool,
     /// Runs at a time.
     #[arg(long, default_value = "3")]
     threads: NonZeroUsize,
@@ -51,10 +48,7 @@ fn main() -> anyhow::Result<()> {
         };
         Scenario::for_benchmark(workload, profile.clone(), arguments.calls, settings.clone())
     });
-    let scenarios = scenarios.map(|mut scenario| {
-        if arguments.sip {
-            scenario.protocol = Protocol::Sip;
-        }
+    let scenarios = scenarios.map(|scenario| {
         (workload.faults.iter()).fold(scenario, |scenario, fault| {
             let [start, duration] = [fault.at_s, fault.duration_s].map(Duration::from_secs_f64);
             scenario.add_zone_loss(start, duration)
@@ -147,4 +141,7 @@ fn print_stages(
             busy_ms / turn_count,
         );
     }
+    let [synthesized_ms, discarded_ms] = ["synthesized_frames", "discarded_frames"]
+        .map(|name| get_count(format!("controller.{name}")) * 20.0 / turn_count);
+    println!("audio for each turn: {synthesized_ms:.0} ms, {discarded_ms:.0} ms of it discarded");
 }

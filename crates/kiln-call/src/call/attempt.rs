@@ -29,6 +29,7 @@ pub(super) struct Attempt {
     pub confidence: Option<f32>,
     started_at: Timestamp,
     timeout_at: Timestamp,
+    pub first_words_at: Option<Timestamp>,
     pub reply: String,
     pub plan: Option<Plan>,
     consent_step: Option<ConsentStep>,
@@ -247,6 +248,7 @@ impl Call {
             confidence: urgency.confidence,
             started_at: context.now,
             timeout_at,
+            first_words_at: None,
             reply: String::new(),
             can_continue: false,
             plan: None,
@@ -298,6 +300,7 @@ impl Call {
             attempt.reply.push_str(word);
         }
         attempt.timeout_at = context.now + to_duration(context.settings.stage_timeout_ms);
+        attempt.first_words_at.get_or_insert(context.now);
         attempt.request = attempt.request.filter(|_| words.plan.is_none());
         attempt
             .timing

@@ -17,6 +17,7 @@ mod silence;
 mod snapshot;
 mod speech;
 mod streaming;
+mod synthesis;
 mod takeover;
 mod transfer;
 mod turn;

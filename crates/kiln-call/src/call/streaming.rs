@@ -34,7 +34,6 @@ impl Call {
         let can_stream = attempt.can_continue
             && attempt.reply.split(' ').count() >= context.settings.first_clause_words as usize
             && !self.is_attempt_streaming()
-            && !self.history.expects_yes_or_no()
             && !self.consents.is_result_expected()
             && !self.is_consent_pending();
         let excess_frame_count = self
@@ -46,7 +45,7 @@ impl Call {
                 .wake_at(context.now + FRAME_DURATION * excess_frame_count);
             return false;
         }
-        can_stream
+        can_stream && (self.wakeup).has_passed(attempt.compute_split_time(context), context.now)
     }
 
     /// Logs the open step's new words, if they make a clause.

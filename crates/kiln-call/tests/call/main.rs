@@ -18,6 +18,7 @@ mod session;
 mod sound;
 mod stage_faults;
 mod streaming;
+mod synthesis;
 mod takeover;
 mod transfers;
 mod turn_taking;

@@ -150,7 +150,7 @@ fn complete_answer_to_a_closed_question_ends_the_turn() {
 #[test]
 fn lone_key_ends_an_answer_only_if_the_question_offered_it() {
     for (transcript, digit_count, expected_ms) in [
-        ("1", 1, 900),
+        ("1", 1, 500),
         ("1", 0, PROTECTED_WAIT_MS),
         ("1 4", 1, PROTECTED_WAIT_MS),
     ] {

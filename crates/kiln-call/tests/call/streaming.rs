@@ -165,7 +165,7 @@ fn hang_up_after_a_continued_turn_applies_its_first_part_once() {
     session.wait_for_agent();
     let first_state = session.get_last_turn().plan.next_state.clone();
     session.inject_fault(has_plan, u32::MAX, Delivery::Drop);
-    session.say_sentence("down yesterday");
+    session.say_sentence("on my husband");
     session.wait_for_agent();
     session.inject_fault(has_plan, 0, Delivery::Drop);
     session.finish_call();

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::Scheduler;
 use super::failure_budget::{FailureBudget, FailureCause};
 use super::latency::Quantiles;
-use super::pool::MAX_PLAYOUT_GAP;
+use super::pool::{MAX_PLAYOUT_GAP, RESULT_DELAY};
 use super::worker::Health;
 
 /// The low bits of a wire request id are the job's index.
@@ -165,7 +165,7 @@ fn compute_resend_delay(slow_latency: Option<Duration>) -> Duration {
 }
 
 impl Scheduler {
-    /// Starts a new job. In a busy pool, a clause that continues a reply is deferred, which leaves
+    /// Starts a new job. In a busy pool, a clause that continues a reply or tells a result is deferred, which leaves
     /// the free slots to the jobs whose callers have heard no answer yet.
     pub(super) fn submit_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &mut self.jobs[job_index];
@@ -179,7 +179,8 @@ impl Scheduler {
         let Some(needed_at) = job.request.slack_ms.and(job.needed_at) else {
             return self.start_job(job_index, now);
         };
-        let latest_start = needed_at + MAX_PLAYOUT_GAP;
+        let is_result = matches!(&job.request.kind, Some(request::Kind::Tts(clause)) if clause.first_word_index == 0);
+        let latest_start = needed_at + MAX_PLAYOUT_GAP + RESULT_DELAY * u32::from(is_result);
         if pool.deferred_jobs.is_empty()
             && pool.can_start_deferred(latest_start, &self.settings, now)
         {

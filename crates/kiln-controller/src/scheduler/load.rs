@@ -1,6 +1,6 @@
 //! What the pools' load implies for speculation, admission and status.
 
-use kiln_call::LoadHint;
+use kiln_call::{FirstClause, LoadHint};
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::{NodeStatus, Stage, WorkerLoad};
 
@@ -12,6 +12,8 @@ use crate::admission::{ControllerCounts, PoolSample, PoolSamples};
 /// Utilization range over which the confidence needed to speculate rises from 0 to 1.
 const SPECULATION_RAMP: f64 = 0.15;
 const TTS_SATURATED_UTILIZATION: f64 = 1.02;
+/// Deferred clauses do not raise the utilization to this, so the starts of replies are queueing.
+const TTS_OVERLOADED_UTILIZATION: f64 = 1.1;
 
 impl Pool {
     fn iter_serving_loads(&self) -> impl Iterator<Item = &WorkerLoad> {
@@ -89,6 +91,13 @@ impl Scheduler {
                 .max()
                 .map_or(0, |time| time.as_millis() as u32),
             has_tts_backlog: !self.pools[Stage::Tts as usize].deferred_jobs.is_empty(),
+            first_clause: match self.pools[Stage::Tts as usize].latency.compute_time {
+                // The first audio of a model on a CPU takes longer for a longer text.
+                Some(_) => FirstClause::Short,
+                None if tts >= TTS_OVERLOADED_UTILIZATION => FirstClause::Short,
+                None if tts >= self.settings.deferral_utilization => FirstClause::Whole,
+                None => FirstClause::Timely,
+            },
             is_tts_saturated: tts >= TTS_SATURATED_UTILIZATION,
         }
     }

@@ -25,10 +25,13 @@ const MAX_COMPUTE_TIME: Duration = Duration::from_secs(10);
 /// A deferred clause starts at any load once playout has waited this long for it. The replies that a
 /// zone's loss interrupts need about this much of the surviving pool's time.
 pub(super) const MAX_PLAYOUT_GAP: Duration = Duration::from_millis(2000);
+/// A reply that tells a result may wait this much longer. Its caller has been asked to wait, and no
+/// sentence is broken.
+pub(super) const RESULT_DELAY: Duration = Duration::from_millis(3000);
 /// Over this time before its latest start, the utilization at which a deferred clause starts rises
 /// by `DEFERRAL_RAMP`. So controllers that share workers serve the earliest deadlines without coordination.
 const DEFERRAL_RAMP_DURATION: Duration = Duration::from_millis(3200);
-const DEFERRAL_RAMP: f64 = 0.22;
+const DEFERRAL_RAMP: f64 = 0.12;
 /// Hedges stop for this long after a refusal, which shows a full queue or an endpoint's rate limit.
 const HEDGE_PAUSE: Duration = Duration::from_secs(10);
 pub(super) const MAX_HEDGE_TOKENS: f64 = 20.0;
@@ -259,8 +262,6 @@ impl Pool {
     }
 
     pub fn can_hedge(&self, settings: &SchedulerSettings, now: Timestamp) -> bool {
-        let is_playout_waiting = (self.deferred_jobs.first())
-            .is_some_and(|(latest_start, _)| *latest_start <= now + MAX_PLAYOUT_GAP);
         // A guess saves more time than a hedge, so hedges must not raise the load that limits guesses.
         let max_utilization = match self.stage {
             Stage::Reasoning => {
@@ -269,7 +270,7 @@ impl Pool {
             _ => settings.hedge_max_utilization,
         };
         self.hedge_tokens >= 1.0
-            && !is_playout_waiting
+            && self.deferred_jobs.is_empty()
             && (self.refused_at).is_none_or(|time| now - time >= HEDGE_PAUSE)
             && self.latency.compute_time.is_none()
             && self.is_below(max_utilization)

@@ -511,11 +511,18 @@ fn load_from_other_controllers_limits_speculation_until_a_probe_refreshes_the_re
 }
 
 fn start_later_clause(fixture: &mut Fixture, turn: u32, slack_ms: u32) {
+    start_deferrable_clause(fixture, turn, slack_ms, 5);
+}
+
+fn start_deferrable_clause(fixture: &mut Fixture, turn: u32, slack_ms: u32, first_word_index: u32) {
     let request = Request {
         request_id: turn.into(),
         turn,
         slack_ms: Some(slack_ms),
-        kind: Some(request::Kind::Tts(Default::default())),
+        kind: Some(request::Kind::Tts(kiln_protocol::worker::TtsRequest {
+            first_word_index,
+            ..Default::default()
+        })),
         ..Default::default()
     };
     let urgency = Urgency::ResponseDue(fixture.now + Duration::from_millis(slack_ms.into()));
@@ -532,10 +539,36 @@ fn later_clauses_wait_in_a_full_pool_and_start_by_deadline() {
     assert!(fixture.requests.is_empty());
     fixture.send_response(&running[0], build_chunk(true));
     assert_eq!(fixture.take_request().request.turn, 5);
-    fixture.advance_time(1300);
-    assert!(fixture.requests.is_empty());
+    for _ in 0..22 {
+        fixture.advance_time(100);
+        assert!(fixture.requests.iter().all(|sent| sent.request.turn != 4));
+    }
     fixture.advance_time(200);
-    assert_eq!(fixture.take_request().request.turn, 4);
+    assert!(fixture.requests.iter().any(|sent| sent.request.turn == 4));
+}
+
+#[test]
+fn result_yields_to_a_clause_that_continues_a_reply() {
+    let mut fixture = Fixture::with_history(1);
+    let running = [1, 2, 3].map(|request_id| fixture.dispatch_request(request_id));
+    start_deferrable_clause(&mut fixture, 4, 0, 0);
+    start_later_clause(&mut fixture, 5, 1200);
+    for (request, expected_turn) in running.iter().zip([5, 4]) {
+        fixture.send_response(request, build_chunk(true));
+        assert_eq!(fixture.take_request().request.turn, expected_turn);
+    }
+}
+
+#[test]
+fn first_clause_is_whole_in_a_full_pool_and_short_in_an_overloaded_one() {
+    use kiln_call::FirstClause::{Short, Timely, Whole};
+    for (request_count, expected) in [(2, Timely), (3, Whole), (4, Short)] {
+        let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+        (0..request_count).for_each(|request_id| _ = fixture.dispatch_request(request_id));
+        fixture.advance_time(1500);
+        let hint = fixture.scheduler.compute_load_hint();
+        assert_eq!(hint.first_clause, expected, "{request_count} requests");
+    }
 }
 
 #[test]
