@@ -181,6 +181,19 @@ Hosts stole 4-5% at the median and 13-16% at the 90th percentile. **The run is v
 | Takeovers | About 13,000 | 14,076 | 67,637 |
 | Half, 90% and all survivors have their calls, in s | 0.75 | 2, 2, 2 | 2, 13, 14 |
 
+| Mean ms after the last word | Final transcript | First words | First audio | Wait ends | Sent | Heard | Limit | Turns that the wait decides |
+|---|---|---|---|---|---|---|---|---|
+| Typical | 275 | 342 | 461 | 415 | 503 | 567 | 480 | 23% |
+| p90 | 309 | 416 | 587 | 491 | 706 | 798 | 624 | 33% |
+| Slowest 1% | 319 | 1,864 | 2,237 | 2,602 | 2,767 | 2,897 | 1,904 | 93% |
+
+| Median, % of one core, outside the fault; in it | Computing | Kernel | Waiting for a core | Disk, MB/s | Whole host busy |
+|---|---|---|---|---|---|
+| Gateway | 11; 15 | 13; 17 | 17; 27 | | 44; 53 |
+| Controller | 37; 47 | 13; 16 | 6; 6 | | 45; 48 |
+| Log replica | 30; 27 | 16; 17 | 41; 36 | 68; 67 | 51; 46 |
+| 169 workers | 35; 49 | 16; 20 | 77; 365 | | 32; 39 |
+
 **Answer.** The cluster admitted 39,850 calls, refused one before the fault, and moved each call once. A controller's loop was 51% busy before the fault and 73% in it.
 What remains is mostly the log:
 
@@ -210,6 +223,14 @@ were late or dropped packets, and the figures include them.
 | Approvals paid during the run | 98% | 98.7% | 79% |
 | `frames_lost`, `stale_audio`, `talk_overs`, `actions_uncommitted` | 0 | **4,438, 1, 30, 1** | 165, 7, 103, 0 on all generators |
 
+| Mean ms after the last word | Final transcript | First words | First audio | Wait ends | Sent | Heard | Limit | Turns that the wait decides |
+|---|---|---|---|---|---|---|---|---|
+| Typical | 288 | 348 | 480 | 414 | 512 | 585 | 480 | 20% |
+| p90 | 335 | 467 | 642 | 489 | 725 | 856 | 624 | 24% |
+| Slowest 1% | 431 | 1,872 | 2,296 | 2,382 | 2,833 | 3,050 | 1,904 | 78% |
+
+The median machines were within a few points of the previous run's. Half of the surviving controllers had their calls after 1 s, 90% after 8.5 s and all after 12.5 s.
+
 **Answer.** No. The log now keeps up, and the zone's return no longer doubles p90. The spread of calls is the limit:
 
 | Finding | Evidence |
@@ -226,6 +247,41 @@ traced. Invalid generators, whose own dropped packets cannot be reconciled, had 
 **Question.** At a survivor's load, a gateway's loop is 65% busy while it computes for 32% of the time: the rest is spent waiting for a core.
 Its own writes wake the host's tunnel, which one machine does not have. Does a higher priority or a longer tick remove that, and which causes of gaps remain?
 
+`peak` for six minutes with 900 SIP calls on each of six gateways, at `25846b74`, on 31 machines that lost 7-16% of their CPU. The variants alternated every 30 s. One run, invalid by 3 of 11 generators.
+
+| Gateway's loop | Waiting for a core | Loop busy | Host's CPU, % of a core | Stutter in each 30 s |
+|---|---|---|---|---|
+| Ordinary priority, 4 ms tick | 11-12% | 59-60% | 151-153 | 7.8%, 2.0% |
+| Ordinary priority, 10 ms | 9-11% | 55-57% | 143-149 | 5.6%, 7.4%, 5.1% |
+| `SCHED_FIFO`, 4 ms | 0 | 56-59% | 140-146 | 21.4%, 6.1% |
+| `SCHED_FIFO`, 10 ms | 0 | 50-52% | 138-140 | 8.8%, 5.6% |
+
+**Answer.** Neither helps: both save about 5% of the host's CPU, and the stutter follows the stolen time. Neither was kept. The whole run had 7.6%, and its floor 9.5%.
+
+| Gaps that the gateways made | Count | Outcome |
+|---|---|---|
+| The caller's input had been unread for 40 ms | 4,463 | A stall of 36 ms is not audible, but it held every frame for another iteration, which was. The limit is now 60 ms (`7537264d`) |
+| The lease expired | 3,134 | Nearly all in one pause of the only log group |
+| The gateway did not run | 1,866 | |
+| An unjudged sound | 33 | |
+
+Both of the run's `talk_overs` were restarts after a gap. The controller needs three frames to detect speech, and the short fence added 80 ms. A start now waits until the controller has handled a sound's first 60 ms.
+
 ## Growth to 40,000 native calls
 
 **Question.** One machine has shown 9 hosts and 66 calls. When 57 hosts join in four minutes, do the pools take the calls as they come, with none refused or dropped?
+
+`growth` at `7537264d` on 118 machines, which lost 7-23% of their CPU at the median. 6 controllers, 6 replicas and 3 hosts of workers start, and 24, 18 and 15 more join from 20 to 260 s.
+One run, valid with 27 of 32 generators.
+
+| | Goal | Measured |
+|---|---|---|
+| Calls at 340 s | 40,000 | 40,006 |
+| Refused | 0.1% | **0.57%** |
+| p50, p90, p99 in ms | p90 660 | 531, **698**, 2,243 |
+| Dropped | 0 | **1** of 53,498 |
+| Violations | 0 | 0 on all generators |
+
+**Answer.** They do, but each new controller was the emptiest, so it got every new call, and answered only its share. Up to 280 calls rang there for 5 s, and the client gave up at 6 s.
+A new call now avoids a ringing controller (`cfa88ec2`). The dropped call was a transfer that her objection had caused, and whose announcement she interrupted four times.
+The first attempt did not start: the stand-in for S3 forwarded in a loop when two hosts created one object at once.
