@@ -61,3 +61,15 @@ With callbacks, all 112 callers shed by `cpu-shortage` over SIP, and all 222 by 
 
 An earlier SIP run logged another line's audio in one call, and dropped it. The inferred cause is a callback that was answered after its gateway's
 failure, and sent to a reassigned port from the benchmark's shared socket. The benchmark now avoids that route. It was not reproduced.
+
+## Second round
+
+A tester's small cluster and a second run at 600 calls showed five faults.
+
+| Fault | Cause | Change |
+|---|---|---|
+| 11 callbacks rang for 7 freed slots, of which the queue took 2, and two people who accepted heard "All our lines are busy" | 1.5 calls for each slot assumes that calls end meanwhile, which a small cluster's do not. The planner also counted slots that the queue was taking | The excess is 2% of the cluster's calls, at most the free slots. A slot counts once it was free at two polls. An accepted callback has its own prompt |
+| A new caller overtook 11 callbacks | Only the next second's callbacks held a slot, and none did while the rate limit was reached | Every older callback that the rate allows within 30 s holds one |
+| A callback was overtaken by 68 s | Inferred: a failed gateway's claim lasted 2 minutes | A claim names its gateway, and a peer fails it when that goes down |
+| 63% of people settled at 600 calls on two cores, and **no callback was offered** | Gateways used 5% of a core each, but their budget follows the shared cores, so it was always within 20% of their calls. Any cluster whose roles share hosts would lose its overflow policy exactly when it is full | The CPU plan leaves 30% idle, which callers who are not admitted may now use |
+| Calculated for 40,000 calls: 88 gateways list about 5,000 names twice a second | Every gateway derives the window by itself | Beyond 8 gateways, one lists and publishes the queue as one document of about 130 kB |

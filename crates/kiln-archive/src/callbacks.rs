@@ -4,7 +4,8 @@
 //! |---|---|---|
 //! | `callbacks` | A hash of the number | The [`Callback`] |
 //! | `callback-queue` | Its [`CallbackId`], which sorts by time | None |
-//! | `callback-attempts` | The id, the attempt's number and its [`AttemptState`] | For a claim, a random value |
+//! | `callback-attempts` | The id, the attempt's number and its [`AttemptState`] | For a claim, a random value and its gateway's name |
+//! | `callback-summary` | `queue` | A random value, and a recent [`CallbackQueue`] |
 //!
 //! A callback is written before its queue entry and deleted before it. An entry without one is obsolete.
 
@@ -20,6 +21,8 @@ use crate::{Archive, Error};
 const CALLBACKS: &str = "callbacks";
 const QUEUE: &str = "callback-queue";
 const ATTEMPTS: &str = "callback-attempts";
+const SUMMARY: &str = "callback-summary";
+const SUMMARY_NAME: &str = "queue";
 /// A callback that was given up stays listed for this long after its request, so that a person can call.
 const RETENTION_MS: u64 = 7 * 86_400_000;
 
@@ -38,6 +41,9 @@ pub struct Callback {
     pub renewed_unix_ms: u64,
     /// No further attempt will be made.
     pub is_abandoned: bool,
+    /// The attempts that were made before it was given up.
+    #[serde(default)]
+    pub attempt_count: u32,
 }
 
 /// The protocol of a [`Callback`].
@@ -51,7 +57,7 @@ pub enum CallbackCarrier {
 }
 
 /// Names a callback without its number. Ids sort in the order of the queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize, Serialize)]
 pub struct CallbackId {
     /// See [`Callback::requested_unix_ms`].
     pub requested_unix_ms: u64,
@@ -59,7 +65,7 @@ pub struct CallbackId {
 }
 
 /// Names one attempt to place a callback.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize, Serialize)]
 pub struct AttemptId {
     /// The callback.
     pub callback: CallbackId,
@@ -68,7 +74,7 @@ pub struct AttemptId {
 }
 
 /// What is known of an attempt. If several states are stored, the last of these holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize, Serialize)]
 pub enum AttemptState {
     /// A gateway is placing the call, unless it has failed.
     Claimed,
@@ -79,7 +85,7 @@ pub enum AttemptState {
 }
 
 /// The start of the queue.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 pub struct CallbackQueue {
     /// The oldest callbacks.
     pub ids: BTreeSet<CallbackId>,
@@ -249,8 +255,12 @@ impl Archive {
     }
 
     /// Takes `callback` out of the queue. It stays listed.
-    pub fn abandon_callback(&self, mut callback: Callback) -> Result<(), Error> {
-        callback.is_abandoned = true;
+    pub fn abandon_callback(
+        &self,
+        mut callback: Callback,
+        attempt_count: u32,
+    ) -> Result<(), Error> {
+        (callback.is_abandoned, callback.attempt_count) = (true, attempt_count);
         let id = callback.compute_id();
         self.replace_document(
             CALLBACKS,
@@ -285,12 +295,34 @@ impl Archive {
         Ok(queue)
     }
 
+    /// Stores `queue` as one document, which costs its readers far less than the listings.
+    pub fn publish_callback_queue(&self, queue: &CallbackQueue) -> Result<(), Error> {
+        let content =
+            postcard::to_allocvec(&(rand::random::<u64>(), queue)).expect("every length is known");
+        self.replace_document(SUMMARY, SUMMARY_NAME, content.into())
+    }
+
+    /// Returns the last published queue, and a value that differs for each publication.
+    pub fn read_published_callback_queue(&self) -> Result<Option<(u64, CallbackQueue)>, Error> {
+        let content = self.read_document(SUMMARY, SUMMARY_NAME)?;
+        Ok(content.and_then(|content| postcard::from_bytes(&content).ok()))
+    }
+
     /// Returns true to exactly one of the callers that claim `attempt`.
-    pub fn claim_attempt(&self, attempt: AttemptId) -> Result<bool, Error> {
+    pub fn claim_attempt(&self, attempt: AttemptId, gateway_name: &str) -> Result<bool, Error> {
         // The value recognizes a write whose response was lost.
-        let value = Bytes::from(format!("{:032x}", rand::random::<u128>()));
+        let value = Bytes::from(format!("{:032x} {gateway_name}", rand::random::<u128>()));
         let name = attempt.build_name(AttemptState::Claimed);
         Ok(self.put_document(ATTEMPTS, &name, value.clone())? == value)
+    }
+
+    /// Returns the name of the gateway that has claimed `attempt`.
+    pub fn read_claimant(&self, attempt: AttemptId) -> Result<Option<String>, Error> {
+        let value = self.read_document(ATTEMPTS, &attempt.build_name(AttemptState::Claimed))?;
+        Ok(
+            value
+                .and_then(|value| Some(str::from_utf8(&value).ok()?.split_once(' ')?.1.to_owned())),
+        )
     }
 
     /// Records the outcome of a claimed attempt.
@@ -353,6 +385,7 @@ mod tests {
             requested_unix_ms: unix_ms,
             renewed_unix_ms: unix_ms,
             is_abandoned: false,
+            attempt_count: 0,
         }
     }
 
@@ -400,7 +433,7 @@ mod tests {
             };
             archive.put_callback(callback).unwrap();
             assert_eq!(
-                [(); 2].map(|()| archive.claim_attempt(attempt)),
+                [(); 2].map(|()| archive.claim_attempt(attempt, "gateway-a-0")),
                 [Ok(true), Ok(false)]
             );
             archive
@@ -431,7 +464,7 @@ mod tests {
             archive
                 .delete_document(QUEUE, &callbacks[0].compute_id().to_string())
                 .unwrap();
-            archive.abandon_callback(callbacks[1].clone()).unwrap();
+            archive.abandon_callback(callbacks[1].clone(), 3).unwrap();
             for (unix_ms, expected_count) in [(20, 2), (RETENTION_MS + 5, 1)] {
                 archive.sweep_callbacks(unix_ms).unwrap();
                 assert_eq!(list_queued_times(archive, 9), [10]);

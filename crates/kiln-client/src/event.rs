@@ -147,6 +147,8 @@ pub enum CallOutcome {
     UnknownCall,
     /// No controller made progress within the resume timeout, for example without a log quorum.
     Lost,
+    /// The call was shed and takes no new stream. Its owner has told the caller.
+    Shed,
     /// The user called `abandon_call`.
     Abandoned,
 }

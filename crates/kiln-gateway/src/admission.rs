@@ -15,6 +15,10 @@ const CPU_PLAN: CpuPlan = CpuPlan {
 };
 /// Below this measured load, a slower machine is no reason to pass a call on.
 const MIN_MEASURED_LOAD: f64 = 0.6;
+/// Callers who are not admitted may fill the limit up to this share. The rest is for moving calls.
+const MAX_LOCAL_LOAD: f64 = 0.8;
+/// They may always have this share of the limit, because [`CPU_PLAN`] leaves that much idle.
+const MIN_LOCAL_SHARE: f64 = 0.3;
 
 pub(crate) struct Admission {
     pub cpu: CpuBudget,
@@ -50,6 +54,15 @@ impl Admission {
             call_count: call_count as u32,
             limit: self.configured_limit.min(self.cpu.get_limit()),
         }
+    }
+
+    /// Returns whether another caller who is not admitted fits. `call_count` includes `local_count` such callers.
+    pub fn has_local_room(&self, call_count: usize, local_count: usize) -> bool {
+        let load = self.compute_load(call_count);
+        load.compute_ratio() < MAX_LOCAL_LOAD
+            || (local_count as f64) < MIN_LOCAL_SHARE * f64::from(load.limit)
+                && load.compute_ratio() < 1.0 + MIN_LOCAL_SHARE
+                && load.call_count < self.configured_limit
     }
 
     /// Returns the load by which new calls are spread. It leaves out the noisy limits of shared
@@ -146,6 +159,20 @@ mod tests {
         }
         assert_eq!(admission.compute_load(115).compute_headroom(), 0);
         assert_eq!(admission.report_load(115).limit, 115);
+    }
+
+    #[test]
+    fn full_gateway_still_has_room_for_the_overflow_policy() {
+        let mut admission = Admission::new(&Settings::default());
+        (0..200).for_each(|_| admission.record_sample(1000, build_loop_sample(0.7), None));
+        for (admitted_count, expected_count) in [(200, 600), (700, 300), (1000, 300), (1200, 100)] {
+            let local_count =
+                (0..).find(|count| !admission.has_local_room(admitted_count + count, *count));
+            assert!(
+                local_count.unwrap().abs_diff(expected_count) <= 15,
+                "{admitted_count}: {local_count:?}"
+            );
+        }
     }
 
     #[test]

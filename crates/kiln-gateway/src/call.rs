@@ -529,6 +529,7 @@ impl Call {
             _ if self.has_started && !self.role.serves_caller() => LegOutcome::Moved,
             _ if has_media && self.has_started => return self.start_apology(now, context),
             (CallOutcome::Lost, _) => LegOutcome::Failed,
+            (CallOutcome::Shed, _) => LegOutcome::Shed,
             (CallOutcome::Closed | CallOutcome::UnknownCall, _) => LegOutcome::Completed,
         };
         self.finish(outcome);

@@ -35,8 +35,6 @@ use crate::waiting_moves::WaitingMoves;
 pub(crate) const PREFETCH_BATCH_SIZE: usize = 16;
 /// How long a stalled call's frames and close are retried, long after its caller has gone.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
-/// Calls that are not admitted may fill this share of the gateway's limit.
-const MAX_LOCAL_LOAD: f64 = 0.8;
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// At this time a draining gateway exits, and its remaining calls fail over as after a crash.
@@ -73,6 +71,8 @@ pub struct Gateway {
     carrier_silence: CarrierSilence,
     /// The retired sources among `calls`, at the last check.
     retired_count: usize,
+    /// The callers among `calls` who are not admitted: those at the last check, and the new ones.
+    local_count: usize,
     isolation: Isolation,
     pauses: PauseMeter,
     /// The gateway is slow, and a controller has found a better one.
@@ -117,6 +117,7 @@ impl Gateway {
             admission: Admission::new(settings),
             carrier_silence: CarrierSilence::default(),
             retired_count: 0,
+            local_count: 0,
             isolation: Isolation::new(settings.twilio.account_sid.is_some()),
             pauses: PauseMeter::default(),
             is_evacuating: false,
@@ -415,12 +416,17 @@ impl Gateway {
         self.calls.len().saturating_sub(self.retired_count)
     }
 
+    fn is_in_service(&self) -> bool {
+        self.drain_deadline.is_none() && !self.is_slow()
+    }
+
+    /// Callers who are not admitted do not count, or they could keep each other from admission.
     fn has_room(&self) -> bool {
-        self.drain_deadline.is_none()
-            && !self.is_slow()
+        let admitted_count = self.count_active_calls().saturating_sub(self.local_count);
+        self.is_in_service()
             && self
                 .admission
-                .compute_load(self.count_active_calls())
+                .compute_load(admitted_count)
                 .compute_headroom()
                 > 0
     }
@@ -431,10 +437,12 @@ impl Gateway {
             > self.context.driver.client.get_max_gateway_load()
     }
 
-    /// Returns whether a caller who is not admitted may have a leg. The rest is for admitted and moving calls.
+    /// Returns whether a caller who is not admitted may have a leg.
     fn has_local_room(&self) -> bool {
-        let load = self.admission.compute_load(self.count_active_calls());
-        self.has_room() && load.compute_ratio() < MAX_LOCAL_LOAD
+        self.is_in_service()
+            && self
+                .admission
+                .has_local_room(self.count_active_calls(), self.local_count)
     }
 
     /// Returns how signalling refuses an INVITE by itself, unless the overflow policy answers it.
@@ -520,7 +528,10 @@ impl Gateway {
                 };
                 client.send_open(now, open, self.zone)
             }
-            CallSource::Local => CallHandle::from_index(u32::MAX as usize),
+            CallSource::Local => {
+                self.local_count += 1;
+                CallHandle::from_index(u32::MAX as usize)
+            }
             CallSource::Invited(invitation) => client.accept_invitation(now, invitation),
             CallSource::Adopted(credentials) => {
                 client.attach_source(now, credentials.clone(), SourceKind::Stream)
@@ -618,6 +629,11 @@ impl Gateway {
     /// Reports to the controllers, and lets go of the calls that this gateway cannot serve.
     fn check_health(&mut self, now: Timestamp) {
         let retired_calls = self.calls.iter().filter(|(_, call)| call.is_retired());
+        self.local_count = self
+            .calls
+            .iter()
+            .filter(|(_, call)| call.is_local())
+            .count();
         self.retired_count = retired_calls.count();
         let open_calls =
             (self.calls.iter()).filter(|(_, call)| call.is_open() && !call.is_retired());
@@ -646,6 +662,7 @@ impl Gateway {
         self.capacity
             .free_count
             .store(client.count_free_slots(), Relaxed);
+        (self.capacity.used_count).store(client.count_cluster_calls(), Relaxed);
         self.capacity
             .record_dropped_callers(now, client.drain_dropped_callers());
         client.set_gateway_report(report);

@@ -189,6 +189,8 @@ pub enum LegOutcome {
     Aborted,
     /// No controller can continue the call; transfer it or hang up.
     Failed,
+    /// Like `Failed`, for a new stream of a caller who has heard the apology on her last one.
+    Shed,
     /// Another gateway has the call, so the carrier must not be told anything.
     Moved,
 }

@@ -6,6 +6,7 @@ mod callback_plan;
 mod callbacks;
 mod capacity;
 mod queue;
+mod queue_reader;
 mod settings;
 
 use std::collections::BTreeMap;

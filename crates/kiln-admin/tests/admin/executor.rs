@@ -373,6 +373,7 @@ fn stored_callback_stops_the_action_and_is_erased_only_without_one() {
             requested_unix_ms: 1,
             renewed_unix_ms: 1,
             is_abandoned: false,
+            attempt_count: 0,
         };
         fixture.archive.put_callback(callback).unwrap();
         run_passes(&fixture, &Tools::new(Some(ToolStatus::Succeeded)));

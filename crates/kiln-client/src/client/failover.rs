@@ -190,7 +190,7 @@ impl<Id: Copy + Eq> Client<Id> {
                 self.start_attempt(now, handle)
             }
             RefusalReason::Superseded => self.end_call(handle, CallOutcome::Superseded),
-            RefusalReason::Shed => self.end_call(handle, CallOutcome::Lost),
+            RefusalReason::Shed => self.end_call(handle, CallOutcome::Shed),
             RefusalReason::CallClosed => self.end_call(handle, CallOutcome::Closed),
         }
     }

@@ -74,6 +74,14 @@ impl<Id: Copy + Eq> Client<Id> {
         })
     }
 
+    /// Returns the calls of all live controllers, as they have reported them.
+    pub fn count_cluster_calls(&self) -> u32 {
+        let loads = self
+            .iter_live_connections()
+            .map(|connection| connection.load);
+        loads.sum::<Load>().call_count
+    }
+
     /// Returns the `Downlink::dropped_callers` that have arrived since the last call.
     pub fn drain_dropped_callers(&mut self) -> impl Iterator<Item = u32> {
         (self.connections.iter_mut())

@@ -27,18 +27,30 @@ const FAILURE_DELAY: Duration = Duration::from_secs(10);
 const TAKEOVER_DELAY: Duration = Duration::from_millis(1500);
 /// The rate limit holds over this period, or over the time of one call.
 const RATE_PERIOD: Duration = Duration::from_secs(4);
-/// The calls that may be ringing for each free slot. Others end meanwhile, and some are not answered.
-const CALLS_PER_FREE_SLOT: f64 = 1.5;
+/// This share of the cluster's calls ends while a callback rings, even if calls take 5 minutes and she answers in 6 s.
+const ENDING_CALL_SHARE: f64 = 0.02;
+/// Slots stay free for the callbacks that the rate limit allows within this time.
+const HOLD_PERIOD: Duration = RING_TIMEOUT;
 
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Plan {
     pub attempts: Vec<AttemptId>,
-    /// The callbacks to give up, and whether only their age demands that.
-    pub expiries: Vec<(CallbackId, bool)>,
+    pub expiries: Vec<Expiry>,
     pub obsolete_attempts: Vec<(AttemptId, AttemptState)>,
-    /// The free slots that other callers must leave.
-    pub held_slot_count: u32,
-    pub oldest_due: Option<CallbackId>,
+    /// The request times of the callbacks to which later callers must each leave a free slot, in order.
+    pub held_request_times: Vec<u64>,
+    /// The claims to compare with `lost_gateways`.
+    pub suspect_attempts: Vec<AttemptId>,
+    /// The gateways that have gone down since the last plan.
+    pub lost_gateways: Vec<String>,
+}
+
+/// A callback to give up, unless it is not exhausted and its caller has renewed it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Expiry {
+    pub id: CallbackId,
+    pub is_exhausted: bool,
+    pub attempt_count: u32,
 }
 
 /// What a gateway knows of itself and of the cluster.
@@ -46,6 +58,7 @@ pub(super) struct View<'a> {
     pub now: Timestamp,
     pub unix_ms: u64,
     pub free_count: u32,
+    pub used_count: u32,
     pub own_name: &'a str,
     pub gateway_names: &'a [String],
 }
@@ -62,6 +75,9 @@ pub(super) struct Planner {
     observations: BTreeMap<AttemptId, Observation>,
     /// Since when each callback has been in the window.
     window: BTreeMap<CallbackId, Timestamp>,
+    /// From the last view.
+    free_count: u32,
+    gateway_names: Vec<String>,
 }
 
 impl View<'_> {
@@ -87,7 +103,8 @@ impl Planner {
         let rate_period = RATE_PERIOD.max(Duration::from_secs_f64(1.0 / settings.max_calls_per_s));
         self.observations
             .retain(|id, _| queue.attempts.contains_key(id));
-        let (mut recent_count, mut ringing_count) = (0, 0);
+        plan.lost_gateways = self.update_gateways(view.gateway_names);
+        let mut recent_count = 0;
         for (&id, &state) in &queue.attempts {
             let observation = self.observations.entry(id).or_insert(Observation {
                 state,
@@ -100,7 +117,15 @@ impl Planner {
             let age = now - observation.claimed_at;
             recent_count += u32::from(age < rate_period);
             if !queue.is_removed(id.callback) {
-                ringing_count += u32::from(state == AttemptState::Claimed && age < SLOT_TIMEOUT);
+                if state != AttemptState::Claimed {
+                    continue;
+                }
+                if age < SLOT_TIMEOUT {
+                    plan.held_request_times.push(id.callback.requested_unix_ms);
+                }
+                if !plan.lost_gateways.is_empty() && view.compute_rank(id.callback) == 0 {
+                    plan.suspect_attempts.push(id);
+                }
             } else if age >= 2 * rate_period && view.compute_rank(id.callback) == 0 {
                 plan.obsolete_attempts.push((id, state));
             }
@@ -109,6 +134,7 @@ impl Planner {
         for &id in &queue.ids {
             let attempts = queue.iter_attempts(id);
             let last_attempt = attempts.clone().next_back().map(|(attempt, _)| attempt);
+            let number = last_attempt.map_or(0, |attempt| attempt.number + 1);
             let is_exhausted = attempts
                 .filter(|(_, state)| *state == AttemptState::Unanswered)
                 .count()
@@ -117,23 +143,35 @@ impl Planner {
                 .is_none_or(|attempt| now >= self.compute_retry_time(settings, attempt));
             let is_old = id.requested_unix_ms + u64::from(settings.expiry_s) * 1000 <= view.unix_ms;
             if (is_exhausted || is_old && is_due) && view.compute_rank(id) == 0 {
-                plan.expiries.push((id, !is_exhausted));
+                plan.expiries.push(Expiry {
+                    id,
+                    is_exhausted,
+                    attempt_count: number,
+                });
             }
-            if is_due && !is_exhausted && id.requested_unix_ms + HANG_UP_TIME_MS <= view.unix_ms {
-                let number = last_attempt.map_or(0, |attempt| attempt.number + 1);
+            if is_due && !is_exhausted {
                 due_attempts.push(AttemptId {
                     callback: id,
                     number,
                 });
             }
         }
+        let ringing_count = plan.held_request_times.len();
+        let held_count = (settings.max_calls_per_s * HOLD_PERIOD.as_secs_f64()).ceil() as usize;
+        (plan.held_request_times).extend(
+            due_attempts
+                .iter()
+                .take(held_count)
+                .map(|attempt| attempt.callback.requested_unix_ms),
+        );
+        plan.held_request_times.sort_unstable();
+
+        due_attempts
+            .retain(|attempt| attempt.callback.requested_unix_ms + HANG_UP_TIME_MS <= view.unix_ms);
         let rate_count = ((settings.max_calls_per_s * rate_period.as_secs_f64()).round() as u32)
             .saturating_sub(recent_count);
         due_attempts.truncate(rate_count.min(settings.max_calls_per_s.ceil() as u32) as usize);
-        plan.held_slot_count = ringing_count + due_attempts.len() as u32;
-        plan.oldest_due = due_attempts.first().map(|attempt| attempt.callback);
-        let slot_count = (CALLS_PER_FREE_SLOT * f64::from(view.free_count)) as u32;
-        due_attempts.truncate(slot_count.saturating_sub(ringing_count) as usize);
+        due_attempts.truncate(self.count_slots(view).saturating_sub(ringing_count));
         let get_entry_time = |id| self.window.get(&id).copied().unwrap_or(now);
         self.window = (due_attempts.iter())
             .map(|attempt| (attempt.callback, get_entry_time(attempt.callback)))
@@ -144,6 +182,26 @@ impl Planner {
         });
         plan.attempts = due_attempts;
         plan
+    }
+
+    /// Returns how many callbacks may ring. A slot counts once it has been free at two polls, because
+    /// until then an older caller in any gateway's queue may take it.
+    fn count_slots(&mut self, view: &View) -> usize {
+        let previous_count = std::mem::replace(&mut self.free_count, view.free_count);
+        let free_count = previous_count.min(view.free_count) as usize;
+        // Without a free slot the cluster may be above its limit, so an ending call frees none.
+        let ending_count = (ENDING_CALL_SHARE * f64::from(view.used_count)) as usize;
+        free_count + ending_count.min(free_count)
+    }
+
+    /// Returns the gateways that have gone down. A gateway that loses most of them is itself cut off.
+    fn update_gateways(&mut self, names: &[String]) -> Vec<String> {
+        let mut lost_names = std::mem::replace(&mut self.gateway_names, names.to_vec());
+        lost_names.retain(|name| !names.contains(name));
+        if lost_names.len() > names.len() {
+            lost_names.clear();
+        }
+        lost_names
     }
 
     fn compute_retry_time(&self, settings: &CallbackSettings, attempt: AttemptId) -> Timestamp {

@@ -10,7 +10,8 @@ use kiln_net::{read_clock, read_unix_ms};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::callback_plan::{Plan, Planner, View};
+use super::callback_plan::{Expiry, Plan, Planner, View};
+use super::queue_reader::{QueueReader, ReaderRole};
 use super::{CallbackSettings, Caller, Overflow};
 
 /// The caller waits in silence for this long at most.
@@ -22,8 +23,6 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while the queue is empty or the archive fails.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// This many consecutive failed polls log a warning. A new cluster's gateways start before its archive exists.
-const WARNING_FAILURE_COUNT: u64 = 3;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 /// The callbacks without an attempt that each poll reads, beyond those of one second.
 const LOOKAHEAD_COUNT: usize = 256;
@@ -131,6 +130,7 @@ impl Overflow {
             requested_unix_ms: unix_ms,
             renewed_unix_ms: unix_ms,
             is_abandoned: false,
+            attempt_count: 0,
         };
         let result =
             (callbacks.run_request(STORE_TIMEOUT, |archive| archive.put_callback(callback))).await;
@@ -162,23 +162,35 @@ impl Overflow {
             return;
         };
         let read_count = LOOKAHEAD_COUNT + callbacks.settings.max_calls_per_s as usize;
-        let (mut planner, mut swept_at, mut failure_count) =
-            (Planner::default(), Instant::now(), 0_u64);
+        let (mut planner, mut swept_at, mut has_failed) =
+            (Planner::default(), Instant::now(), false);
+        // A new cluster has no archive until its log has started, and so before any controller has a slot.
+        let capacity = &self.link.capacity;
+        while capacity.free_count.load(Relaxed) == 0 && capacity.used_count.load(Relaxed) == 0 {
+            sleep(POLL_INTERVAL).await;
+        }
+        let mut reader = QueueReader::default();
         loop {
-            let result = callbacks
-                .run_request(REQUEST_TIMEOUT, move |archive| {
-                    archive.read_callback_queue(read_count)
-                })
-                .await;
-            failure_count = (failure_count + 1) * u64::from(result.is_err());
-            if let (WARNING_FAILURE_COUNT, Err(error)) = (failure_count, &result) {
+            let gateway_names = self.link.list_live_gateways();
+            let role = ReaderRole::select(&own_name, &gateway_names);
+            let request = callbacks.run_request(REQUEST_TIMEOUT, move |archive| {
+                let queue = reader.read_queue(archive, role, read_count, read_clock())?;
+                Ok((reader, queue))
+            });
+            let result = request.await.map(|(next_reader, queue)| {
+                reader = next_reader;
+                queue
+            });
+            if let (false, Err(error)) =
+                (std::mem::replace(&mut has_failed, result.is_err()), &result)
+            {
                 tracing::warn!("cannot read the callbacks: {error:#}");
             }
-            let gateway_names = self.link.list_live_gateways();
             let view = View {
                 now: read_clock(),
                 unix_ms: read_unix_ms(),
-                free_count: self.link.capacity.free_count.load(Relaxed),
+                free_count: capacity.free_count.load(Relaxed),
+                used_count: capacity.used_count.load(Relaxed),
                 own_name: &own_name,
                 gateway_names: &gateway_names,
             };
@@ -187,7 +199,8 @@ impl Overflow {
                 |_| Plan::default(),
                 |queue| planner.compute_plan(&callbacks.settings, &queue, &view),
             );
-            self.execute_plan(callbacks, plan, &outbound_calls).await;
+            self.execute_plan(callbacks, plan, &own_name, &outbound_calls)
+                .await;
             if swept_at.elapsed() >= SWEEP_INTERVAL
                 && gateway_names.iter().all(|name| *name >= own_name)
             {
@@ -207,34 +220,44 @@ impl Overflow {
         self: &Arc<Self>,
         callbacks: &Arc<Callbacks>,
         plan: Plan,
+        own_name: &str,
         outbound_calls: &mpsc::Sender<OutboundCall>,
     ) {
         self.link
             .capacity
             .callback_slot_count
-            .store(plan.held_slot_count, Relaxed);
-        self.queue
-            .set_oldest_callback(plan.oldest_due.map(|id| id.requested_unix_ms));
+            .store(plan.held_request_times.len() as u32, Relaxed);
+        self.queue.set_callback_times(plan.held_request_times);
         // The next poll repeats whatever fails here.
         let mut tasks = tokio::task::JoinSet::new();
-        let can_serve =
-            self.link.capacity.has_local_room.load(Relaxed) && !self.link.is_unavailable();
+        let can_serve = self.link.capacity.has_room.load(Relaxed)
+            && self.link.capacity.has_local_room.load(Relaxed)
+            && !self.link.is_unavailable();
         for attempt in plan.attempts.into_iter().filter(|_| can_serve) {
             let (overflow, callbacks, outbound_calls) =
                 (self.clone(), callbacks.clone(), outbound_calls.clone());
+            let own_name = own_name.to_owned();
             tasks.spawn(async move {
-                if let Some(call) = overflow.claim_attempt(&callbacks, attempt).await? {
+                if let Some(call) = overflow
+                    .claim_attempt(&callbacks, attempt, own_name)
+                    .await?
+                {
                     overflow.counters.increment("callbacks_placed");
                     outbound_calls.send(call).await?;
                 }
                 Ok(())
             });
         }
-        for (id, is_by_age) in plan.expiries {
+        for attempt in plan.suspect_attempts {
+            let lost_gateways = plan.lost_gateways.clone();
+            callbacks
+                .spawn_write(move |archive| fail_lost_attempt(archive, attempt, &lost_gateways));
+        }
+        for expiry in plan.expiries {
             let (overflow, callbacks) = (self.clone(), callbacks.clone());
             tasks.spawn(async move {
                 overflow
-                    .read_valid_callback(&callbacks, id, !is_by_age)
+                    .read_valid_callback(&callbacks, expiry)
                     .await
                     .map(drop)
             });
@@ -256,19 +279,23 @@ impl Overflow {
         &self,
         callbacks: &Callbacks,
         attempt: AttemptId,
+        own_name: String,
     ) -> anyhow::Result<Option<OutboundCall>> {
         // The claim comes first, because it is deleted only after its callback.
         if !callbacks
             .run_request(REQUEST_TIMEOUT, move |archive| {
-                archive.claim_attempt(attempt)
+                archive.claim_attempt(attempt, &own_name)
             })
             .await?
         {
             return Ok(None);
         }
-        let callback = self
-            .read_valid_callback(callbacks, attempt.callback, false)
-            .await?;
+        let expiry = Expiry {
+            id: attempt.callback,
+            is_exhausted: false,
+            attempt_count: attempt.number,
+        };
+        let callback = self.read_valid_callback(callbacks, expiry).await?;
         Ok(callback.map(|(callback, destination)| OutboundCall {
             attempt,
             carrier: callback.carrier,
@@ -281,8 +308,11 @@ impl Overflow {
     async fn read_valid_callback(
         &self,
         callbacks: &Callbacks,
-        id: CallbackId,
-        is_exhausted: bool,
+        Expiry {
+            id,
+            is_exhausted,
+            attempt_count,
+        }: Expiry,
     ) -> anyhow::Result<Option<(Callback, String)>> {
         let Some(callback) = callbacks
             .run_request(REQUEST_TIMEOUT, move |archive| {
@@ -300,8 +330,8 @@ impl Overflow {
             }
             _ => {
                 callbacks
-                    .run_request(REQUEST_TIMEOUT, |archive| {
-                        archive.abandon_callback(callback)
+                    .run_request(REQUEST_TIMEOUT, move |archive| {
+                        archive.abandon_callback(callback, attempt_count)
                     })
                     .await?
             }
@@ -309,4 +339,19 @@ impl Overflow {
         self.counters.increment("callbacks_abandoned");
         Ok(None)
     }
+}
+
+/// Fails a SIP attempt whose gateway is among `lost_gateways`. A Twilio call outlives its gateway.
+fn fail_lost_attempt(
+    archive: &Archive,
+    attempt: AttemptId,
+    lost_gateways: &[String],
+) -> Result<(), kiln_archive::Error> {
+    if (archive.read_claimant(attempt)?).is_some_and(|name| lost_gateways.contains(&name))
+        && (archive.read_queued_callback(attempt.callback)?)
+            .is_some_and(|callback| callback.carrier == CallbackCarrier::Sip)
+    {
+        archive.finish_attempt(attempt, AttemptState::Failed)?;
+    }
+    Ok(())
 }

@@ -15,6 +15,8 @@ const MAX_DROPPED_CALLER_COUNT: usize = 100_000;
 pub(crate) struct SharedCapacity {
     /// The calls that the controllers would admit now.
     pub free_count: AtomicU32,
+    /// The calls that they have.
+    pub used_count: AtomicU32,
     /// This gateway could serve another admitted call.
     pub has_room: AtomicBool,
     /// This gateway can take a caller who is not admitted.

@@ -21,8 +21,8 @@ struct State {
     waiters: BTreeMap<Position, Waiter>,
     /// Each [`Turn`] holds a reference.
     turns: Arc<()>,
-    /// The request time of the oldest callback that is due.
-    oldest_callback_ms: Option<u64>,
+    /// The request times of the callbacks that hold a slot each, in order.
+    callback_times: Vec<u64>,
 }
 
 struct Waiter {
@@ -65,8 +65,8 @@ impl WaitingQueue {
         self.0.lock().waiters.len()
     }
 
-    pub fn set_oldest_callback(&self, requested_unix_ms: Option<u64>) {
-        self.0.lock().oldest_callback_ms = requested_unix_ms;
+    pub fn set_callback_times(&self, request_times: Vec<u64>) {
+        self.0.lock().callback_times = request_times;
     }
 
     /// Gives this gateway's share of the free slots to its oldest callers.
@@ -75,12 +75,12 @@ impl WaitingQueue {
         let free_count =
             capacity.free_count.load(Relaxed) * u32::from(capacity.has_room.load(Relaxed));
         while let Some(entry) = state.waiters.first_entry() {
-            let precedes_callbacks = entry.get().is_callback
-                || state
-                    .oldest_callback_ms
-                    .is_some_and(|time| entry.key().0 <= time);
-            let held_count =
-                capacity.callback_slot_count.load(Relaxed) * u32::from(!precedes_callbacks);
+            let held_count = match entry.get().is_callback {
+                true => 0,
+                false => {
+                    (state.callback_times).partition_point(|time| *time < entry.key().0) as u32
+                }
+            };
             let share = free_count
                 .saturating_sub(held_count)
                 .div_ceil(gateway_count);
@@ -116,15 +116,15 @@ mod tests {
             [30, 10, 5, 40].map(|since_ms| Some(Box::pin(queue.wait_for_turn(since_ms, false))));
         let mut turns = Vec::new();
         capacity.has_room.store(true, Relaxed);
-        capacity.callback_slot_count.store(4, Relaxed);
-        queue.set_oldest_callback(Some(20));
+        capacity.callback_slot_count.store(5, Relaxed);
+        queue.set_callback_times(vec![20, 21, 22, 23, 35]);
         for (free_count, expected_indexes, expected_held_count) in [
-            (0, &[][..], 4),
-            (2, &[2], 10),
-            (2, &[], 10),
-            (4, &[1], 8),
-            (8, &[], 8),
-            (9, &[0], 6),
+            (0, &[][..], 5),
+            (2, &[2], 11),
+            (2, &[], 11),
+            (4, &[1], 9),
+            (8, &[], 9),
+            (9, &[0], 7),
         ] {
             capacity.free_count.store(free_count, Relaxed);
             queue.grant_turns(&capacity, 2);

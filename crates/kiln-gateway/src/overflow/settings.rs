@@ -1,9 +1,11 @@
 //! The cluster file's `[overflow]` table.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use serde::{Deserialize, Serialize};
+use serde::de::value::StringDeserializer;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// What a caller gets when the cluster has no room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
@@ -35,7 +37,8 @@ pub struct OverflowSettings {
     /// Stored callbacks are placed whenever this is present, whatever the policy.
     pub callback: Option<CallbackSettings>,
     /// Replacements for the default prompts.
-    pub prompts: std::collections::BTreeMap<Prompt, PromptSettings>,
+    #[serde(deserialize_with = "deserialize_prompts")]
+    pub prompts: BTreeMap<Prompt, PromptSettings>,
 }
 
 impl Default for OverflowSettings {
@@ -99,14 +102,33 @@ pub enum Prompt {
     CallbackConfirmation,
     /// When a callback is answered.
     CallbackGreeting,
+    /// While an accepted callback waits for admission.
+    CallbackHold,
+    /// If the callback cannot be stored.
+    CallbackFailure,
+}
+
+/// Parses each name from a string, so that an error's path has it.
+fn deserialize_prompts<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<Prompt, PromptSettings>, D::Error> {
+    let prompts = BTreeMap::<String, PromptSettings>::deserialize(deserializer)?.into_iter();
+    prompts
+        .map(|(name, settings)| {
+            Ok((
+                Prompt::deserialize(StringDeserializer::new(name))?,
+                settings,
+            ))
+        })
+        .collect()
 }
 
 /// One `[overflow.prompts.NAME]` table.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct PromptSettings {
-    /// What Twilio says, and what is synthesized for SIP.
-    pub text: String,
+    /// What Twilio says, and what is synthesized for SIP. Default: English.
+    pub text: Option<String>,
     /// An 8 kHz WAV file to play over SIP instead.
     pub audio_file: Option<PathBuf>,
 }
@@ -129,10 +151,14 @@ impl OverflowSettings {
             Prompt::CallbackGreeting => {
                 "This is the call back that you asked for. To continue, press 1."
             }
+            Prompt::CallbackHold => "Thank you. I am connecting you now.",
+            Prompt::CallbackFailure => {
+                "I am sorry, I cannot arrange a call back at the moment. Please stay on the line."
+            }
         };
-        self.prompts
-            .get(&prompt)
-            .map_or(default_text, |settings| &settings.text)
+        (self.prompts.get(&prompt))
+            .and_then(|settings| settings.text.as_deref())
+            .unwrap_or(default_text)
     }
 
     /// Returns the prompts that can play with these settings.
@@ -145,6 +171,8 @@ impl OverflowSettings {
                 CallbackOffer,
                 CallbackConfirmation,
                 CallbackGreeting,
+                CallbackHold,
+                CallbackFailure,
             ],
             OverflowPolicy::Announcement => &[Announcement],
             OverflowPolicy::Queue => &[Announcement, Hold],
@@ -169,7 +197,11 @@ impl OverflowSettings {
             "overflow.max_wait_s is {}: expected 1 to 7200",
             self.max_wait_s
         );
-        for PromptSettings { text, .. } in self.prompts.values() {
+        for text in self
+            .prompts
+            .values()
+            .filter_map(|prompt| prompt.text.as_ref())
+        {
             ensure!(
                 !text.trim().is_empty()
                     && text.len() <= MAX_TEXT_LENGTH
@@ -292,6 +324,17 @@ pub(super) mod tests {
                 "{number}"
             );
         }
+    }
+
+    #[test]
+    fn prompt_with_only_an_audio_file_keeps_its_text() {
+        let text = r#"{"prompts": {"hold": {"audio_file": "hold.wav"}}}"#;
+        let settings: OverflowSettings = serde_json::from_str(text).unwrap();
+        settings.validate(false).unwrap();
+        assert_eq!(
+            settings.get_text(Prompt::Hold),
+            OverflowSettings::default().get_text(Prompt::Hold)
+        );
     }
 
     #[test]

@@ -141,13 +141,14 @@ impl Failover {
 
     /// Returns the TwiML for a call that Kiln gives up: the apology, then the overflow policy or the transfer.
     pub(super) fn build_apology(&self, urls: &PublicUrls, call_id: CallId) -> String {
+        twiml::build_apology(&self.build_rescue_verbs(urls, call_id))
+    }
+
+    /// Returns what follows the apology.
+    pub(super) fn build_rescue_verbs(&self, urls: &PublicUrls, call_id: CallId) -> String {
         let transfer = (self.transfer_to.as_ref())
             .map(|number| twiml::build_final_dial(number, Some(call_id)));
-        twiml::build_apology(
-            &build_rescue(&self.overflow, urls)
-                .or(transfer)
-                .unwrap_or_default(),
-        )
+        (build_rescue(&self.overflow, urls).or(transfer)).unwrap_or_default()
     }
 
     /// Asks Twilio to dial a callback. Its webhooks, at any gateway, continue it and report its outcome.

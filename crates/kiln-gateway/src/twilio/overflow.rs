@@ -175,6 +175,7 @@ fn build_wait(overflow: &Overflow, mut wait: Wait, urls: &PublicUrls) -> String 
             &build_say(overflow, Prompt::CallbackOffer),
             KEY_TIMEOUT,
         ),
+        false if wait.attempt.is_some() => build_say(overflow, Prompt::CallbackHold),
         false => build_say(overflow, Prompt::Hold),
     };
     format!("<Response>{verbs}{}</Response>", step.build_redirect(urls))
@@ -234,8 +235,16 @@ impl Webhooks {
             {
                 return Ok(build_farewell(&overflow, Prompt::CallbackConfirmation));
             }
-            (wait.offers_callback, wait.prompt_ms) = (false, 0);
-            return Ok(build_wait(&overflow, wait, urls));
+            wait.offers_callback = overflow.offers_callback(&caller, CallbackCarrier::Twilio);
+            wait.prompt_ms = read_unix_ms() + PROMPT_INTERVAL.as_millis() as u64;
+            let (say, step) = (
+                build_say(&overflow, Prompt::CallbackFailure),
+                Step::Wait(wait),
+            );
+            return Ok(format!(
+                "<Response>{say}{}</Response>",
+                step.build_redirect(urls)
+            ));
         }
         if let Some(attempt) = wait.attempt {
             // The form of an outbound call lacks the number that selects the agent.

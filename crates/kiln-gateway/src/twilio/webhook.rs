@@ -208,6 +208,10 @@ impl Webhooks {
                 self.connect_stream(leg, registration, credentials, urls, None)
             }
             (Err(LegOutcome::Failed), _) => self.failover.build_apology(urls, credentials.call_id),
+            (Err(LegOutcome::Shed), _) => {
+                let verbs = self.failover.build_rescue_verbs(urls, credentials.call_id);
+                format!("<Response>{verbs}<Hangup/></Response>")
+            }
             // The call has closed as transferred, but the caller is still waiting.
             (Err(_), _) if attempt.dial_failure.is_some() => twiml::build_apology(""),
             (Err(_), _) => twiml::HANG_UP.to_owned(),

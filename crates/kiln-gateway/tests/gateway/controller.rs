@@ -53,6 +53,7 @@ impl Gateways for Links {
 #[derive(Default)]
 pub struct ControllerState {
     pub has_test_ended: bool,
+    pub is_shed: bool,
     pub is_full: bool,
     /// An open is answered only after this is cleared.
     pub is_open_delayed: bool,
@@ -323,6 +324,9 @@ impl ControllerState {
                 if ![TOKEN, Bytes::new()].contains(&resume.resume_token) =>
             {
                 return Err(RefusalReason::UnknownCall);
+            }
+            (Request::Resume(resume), _) if self.is_shed && resume.leg.is_none() => {
+                return Err(RefusalReason::Shed);
             }
             (Request::Resume(_), _) if self.is_log_stalled || is_unheard => {
                 return Err(RefusalReason::Unavailable);

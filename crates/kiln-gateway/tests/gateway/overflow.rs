@@ -61,6 +61,7 @@ fn store_callback(archive: &Archive, carrier: CallbackCarrier) {
         requested_unix_ms: unix_ms,
         renewed_unix_ms: unix_ms,
         is_abandoned: false,
+        attempt_count: 0,
     };
     archive.put_callback(callback).unwrap();
 }
@@ -112,7 +113,7 @@ fn follow_url(gateway: &Gateway, twiml: &str, prefix: &str, form: &str) -> Strin
 fn announcement_plays_without_a_controllers_call() {
     let mut cluster = start_full_cluster(OverflowPolicy::Announcement);
     let settings = PromptSettings {
-        text: "Busy <now> & later".to_owned(),
+        text: Some("Busy <now> & later".to_owned()),
         audio_file: None,
     };
     (cluster.overflow.settings.prompts).insert(Prompt::Announcement, settings);
@@ -207,6 +208,20 @@ fn dropped_caller_joins_the_queue_on_the_same_dialog() {
 }
 
 #[test]
+fn shed_twilio_caller_joins_the_queue_without_a_second_apology() {
+    let mut cluster = Cluster::start();
+    set_policy(&mut cluster, OverflowPolicy::Queue);
+    let gateway = cluster.start_gateway();
+    let (_stream, redirect) = TWILIO.start_call(&cluster, &gateway);
+    cluster.lock_controller().is_shed = true;
+    let twiml = TWILIO.post_form(&gateway, &redirect, VOICE_FORM);
+    assert!(
+        twiml.contains("<Response><Redirect>/twilio/overflow/dropped"),
+        "{twiml}"
+    );
+}
+
+#[test]
 fn only_a_dropped_callers_redial_reaches_a_full_controller() {
     let mut cluster = Cluster::start();
     cluster.lock_controller().free_call_count = Some(0);
@@ -241,7 +256,7 @@ fn callback_is_promised_only_once_it_is_stored() {
         press_accept_key(&mut carrier);
         receive_prompt(
             &carrier,
-            [Prompt::Hold, Prompt::CallbackConfirmation][usize::from(is_available)],
+            [Prompt::CallbackFailure, Prompt::CallbackConfirmation][usize::from(is_available)],
         );
         assert_eq!(
             matches!(archive.read_callback(CALLER_NUMBER), Ok(Some(_))),
@@ -260,6 +275,7 @@ fn callback_is_promised_only_once_it_is_stored() {
             is_available,
             "{twiml}"
         );
+        assert_eq!(twiml.contains("cannot arrange a call back"), !is_available);
         assert_eq!(
             archive
                 .list_callbacks()

@@ -42,8 +42,7 @@ struct Listing {
     carrier: CallbackCarrier,
     requested_at: Timestamp,
     state: State,
-    /// `None` once the callback is given up.
-    attempt_count: Option<usize>,
+    attempt_count: usize,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -87,7 +86,7 @@ fn list_callbacks(archive: &Archive, is_json: bool) -> Result<ExitCode> {
                 Some((_, AttemptState::Claimed)) => State::Calling,
                 Some(_) => State::Retrying,
             },
-            attempt_count: (!callback.is_abandoned).then(|| attempts.count()),
+            attempt_count: attempts.count().max(callback.attempt_count as usize),
             requested_at: Timestamp::from_millisecond(callback.requested_unix_ms as i64)?,
             caller: callback.caller_number,
             dialled: callback.dialled_number,
@@ -100,9 +99,7 @@ fn list_callbacks(archive: &Archive, is_json: bool) -> Result<ExitCode> {
             listing.caller.clone(),
             format_variant(listing.carrier),
             format_variant(listing.state),
-            listing
-                .attempt_count
-                .map_or("-".to_owned(), |count| count.to_string()),
+            listing.attempt_count.to_string(),
         ]
     });
     let header = ["REQUESTED", "CALLER", "CARRIER", "STATE", "ATTEMPTS"].map(String::from);

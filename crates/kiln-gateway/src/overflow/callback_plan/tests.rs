@@ -3,6 +3,7 @@ use kiln_archive::{Callback, CallbackCarrier};
 use super::*;
 use crate::overflow::settings::tests::build_callback_settings;
 
+const USED_COUNT: u32 = 200;
 const POLL_INTERVAL_MS: u64 = 500;
 
 fn build_queue(callback_count: u64) -> CallbackQueue {
@@ -14,6 +15,7 @@ fn build_queue(callback_count: u64) -> CallbackQueue {
             requested_unix_ms: index,
             renewed_unix_ms: index,
             is_abandoned: false,
+            attempt_count: 0,
         };
         callback.compute_id()
     };
@@ -34,7 +36,7 @@ fn run_gateways(
     free_count: u32,
     state: AttemptState,
     duration_s: u64,
-) -> (Attempts, Vec<(CallbackId, bool)>) {
+) -> (Attempts, Vec<Expiry>) {
     let names =
         Vec::from_iter((0..live_count.max(listed_count)).map(|index| format!("gateway-{index}")));
     let mut planners = Vec::from_iter((0..live_count).map(|_| Planner::default()));
@@ -48,6 +50,7 @@ fn run_gateways(
             now: Timestamp::from_millis(time_ms),
             unix_ms: time_ms + 2 * HANG_UP_TIME_MS,
             free_count,
+            used_count: USED_COUNT,
             own_name: &names[index],
             gateway_names: &names[..listed_count as usize],
         };
@@ -57,7 +60,7 @@ fn run_gateways(
             attempts.push((time_ms, attempt));
         }
         for expiry in plan.expiries {
-            queue.ids.remove(&expiry.0);
+            queue.ids.remove(&expiry.id);
             expiries.push(expiry);
         }
         for (attempt, _) in plan.obsolete_attempts {
@@ -105,7 +108,7 @@ fn order_and_rate_hold_although_gateways_are_dead_or_miscounted() {
 
 #[test]
 fn ringing_calls_are_limited_by_the_free_slots() {
-    for (free_count, expected_count) in [(0, 0), (1, 1), (20, 30)] {
+    for (free_count, expected_count) in [(0, 0), (1, 2), (20, 24)] {
         let (attempts, _) = run_gateways(
             &mut build_queue(100),
             [3, 3],
@@ -120,9 +123,9 @@ fn ringing_calls_are_limited_by_the_free_slots() {
 #[test]
 fn only_unanswered_attempts_count_against_the_caller() {
     for (state, expected_first_s, expected_count, is_expired_by_age) in [
-        (AttemptState::Unanswered, [0, 300, 601], 3..4, false),
-        (AttemptState::Claimed, [0, 120, 241], 100..125, true),
-        (AttemptState::Failed, [0, 10, 31], 20..30, true),
+        (AttemptState::Unanswered, [0, 301, 601], 3..4, false),
+        (AttemptState::Claimed, [0, 121, 241], 100..125, true),
+        (AttemptState::Failed, [0, 11, 31], 20..30, true),
     ] {
         let mut queue = build_queue(1);
         let (attempts, expiries) = run_gateways(&mut queue, [1, 1], 5, state, 5 * 3600);
@@ -135,7 +138,61 @@ fn only_unanswered_attempts_count_against_the_caller() {
             "{state:?}: {}",
             attempts.len()
         );
-        assert_eq!(expiries, [(attempts[0].1.callback, is_expired_by_age)]);
+        let expected = Expiry {
+            id: attempts[0].1.callback,
+            is_exhausted: !is_expired_by_age,
+            // An old callback is also claimed, in case its caller has renewed it.
+            attempt_count: attempts.len() as u32 - u32::from(is_expired_by_age),
+        };
+        assert_eq!(expiries, [expected]);
         assert_eq!(queue.attempts, BTreeMap::new());
+    }
+}
+
+fn compute_plan(
+    planner: &mut Planner,
+    queue: &CallbackQueue,
+    free_count: u32,
+    names: &[String],
+) -> Plan {
+    let view = View {
+        now: Timestamp::ZERO,
+        unix_ms: 2 * HANG_UP_TIME_MS,
+        free_count,
+        used_count: 10,
+        own_name: &names[0],
+        gateway_names: names,
+    };
+    planner.compute_plan(&build_callback_settings(), queue, &view)
+}
+
+#[test]
+fn small_cluster_rings_only_for_the_slots_that_the_queue_has_left_and_holds_the_others() {
+    let (mut planner, queue, names) = (Planner::default(), build_queue(11), ["a".to_owned()]);
+    for (free_count, expected_count) in [(0, 0), (7, 0), (5, 5)] {
+        let plan = compute_plan(&mut planner, &queue, free_count, &names);
+        assert_eq!(plan.attempts.len(), expected_count);
+        assert_eq!(plan.held_request_times, Vec::from_iter(0..11));
+    }
+}
+
+#[test]
+fn claims_are_checked_when_a_minority_of_the_gateways_goes_down() {
+    let (mut queue, names) = (build_queue(20), ["a", "b", "c"].map(String::from));
+    for &callback in &queue.ids {
+        (queue.attempts).insert(
+            AttemptId {
+                callback,
+                number: 0,
+            },
+            AttemptState::Claimed,
+        );
+    }
+    for (live_count, expected) in [(3, &[][..]), (2, &names[2..]), (1, &[])] {
+        let mut planner = Planner::default();
+        compute_plan(&mut planner, &queue, 0, &names);
+        let plan = compute_plan(&mut planner, &queue, 0, &names[..live_count]);
+        assert_eq!(plan.lost_gateways, expected);
+        assert_eq!(plan.suspect_attempts.is_empty(), expected.is_empty());
     }
 }

@@ -86,7 +86,10 @@ impl Session {
             deadline: Instant::now() + CALLBACK_WAIT_TIMEOUT,
             is_callback: true,
         };
-        if let Ok(WaitOutcome::Expired) = self.wait_in_queue(caller, &wait, Prompt::Hold).await {
+        if let Ok(WaitOutcome::Expired) = self
+            .wait_in_queue(caller, &wait, [Prompt::CallbackHold; 2])
+            .await
+        {
             _ = self.say_last_prompt(Prompt::CallbackConfirmation).await;
         }
         AttemptState::Failed
@@ -118,14 +121,18 @@ impl Session {
             deadline: Instant::now() + overflow.get_max_wait(),
             is_callback: false,
         };
-        let mut prompt = match overflow.offers_callback(caller, CallbackCarrier::Sip) {
+        let prompt = match overflow.offers_callback(caller, CallbackCarrier::Sip) {
             true => Prompt::CallbackOffer,
             false => Prompt::Hold,
         };
+        let mut first_prompt = prompt;
         if overflow.has_queue() {
             overflow.counters.increment("overflow_calls_queued");
             loop {
-                match self.wait_in_queue(caller, &wait, prompt).await? {
+                match self
+                    .wait_in_queue(caller, &wait, [first_prompt, prompt])
+                    .await?
+                {
                     WaitOutcome::Admitted => return Ok(()),
                     WaitOutcome::Expired => break,
                     WaitOutcome::CallbackRequested => {}
@@ -141,18 +148,19 @@ impl Session {
                 if let Ok(true) = self.serve_to_completion(request).await? {
                     return self.say_last_prompt(Prompt::CallbackConfirmation).await;
                 }
-                prompt = Prompt::Hold;
+                first_prompt = Prompt::CallbackFailure;
             }
         }
         overflow.counters.increment("overflow_calls_announced");
         self.say_last_prompt(Prompt::Announcement).await
     }
 
+    /// Plays `next_prompt` once, and then repeats `prompt`.
     async fn wait_in_queue(
         &mut self,
         caller: &Caller,
         wait: &Wait,
-        prompt: Prompt,
+        [mut next_prompt, prompt]: [Prompt; 2],
     ) -> Result<WaitOutcome, HungUp> {
         let (overflow, link) = (self.server.overflow.clone(), self.server.link.clone());
         let mut prompt_at = Some(Instant::now() + PROMPT_MARGIN * wait.is_callback.into());
@@ -176,7 +184,8 @@ impl Session {
                     }
                     Interruption::Completed(None) => {
                         prompt_at = None;
-                        self.start_prompt(prompt).await;
+                        self.start_prompt(std::mem::replace(&mut next_prompt, prompt))
+                            .await;
                     }
                     Interruption::PromptFinished => {
                         prompt_at = Some(Instant::now() + PROMPT_INTERVAL)
