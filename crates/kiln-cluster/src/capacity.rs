@@ -180,7 +180,13 @@ fn list_worker_slots(
 ) -> Vec<(u32, f64)> {
     let is_selected = |node: &&NodeSpec| matches!(node.kind, NodeKind::Worker { stage } if stage_name.is_none_or(|name| name == stage.name()));
     (nodes.iter().filter(is_selected))
-        .filter_map(|node| Some((node.zone, status.workers.get(&node.name)?.slot_count.into())))
+        .filter_map(|node| {
+            let load = status
+                .workers
+                .get(&node.name)
+                .filter(|load| !load.is_draining)?;
+            Some((node.zone, load.slot_count.into()))
+        })
         .collect()
 }
 

@@ -143,6 +143,11 @@ impl ClusterConfig {
         {
             hasher.update(days.to_string().as_bytes());
         }
+        for key in ["webhook_url", "webhook_secret"] {
+            if let (NodeKind::Controller, Some(value)) = (kind, self.settings.console.get(key)) {
+                hasher.update(value.to_string().as_bytes());
+            }
+        }
         Ok(format!("{:016x}", hasher.digest()))
     }
 
@@ -220,6 +225,7 @@ fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
         ),
         // `compute_startup_digest` adds what each node reads of these.
         "asr" | "tts" => false,
+        "desk" => matches!(kind, Controller | Gateway),
         "controller" => kind == Controller,
         "log" => matches!(kind, Log { .. }),
         "archive" => matches!(

@@ -277,6 +277,19 @@ pub(super) fn check_join(
             other.address
         );
     }
+    let is_loopback = |record: &HostRecord| record.to_host().is_loopback();
+    if let Some(other) = (running.iter()).find(|record| record.is_listening && !is_loopback(record))
+        && own.pool.is_some()
+        && own.is_listening
+        && is_loopback(own)
+    {
+        bail!(
+            "--address {}: the running host {} at {} cannot reach a loopback address; pass this machine's own address with --address or KILN_ADDRESS",
+            own.address,
+            other.name,
+            other.address
+        );
+    }
     let Some(setting_digests) = setting_digests else {
         return Ok(());
     };
@@ -293,4 +306,40 @@ pub(super) fn check_join(
         Vec::from_iter(changed_keys.map(|key| format!("`{key}`"))).join(", ")
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod join_tests {
+    use super::super::record::Report;
+    use super::*;
+
+    #[test]
+    fn loopback_host_joins_only_hosts_that_can_reach_it() {
+        let build_record = |name: &str, address: &str| HostRecord {
+            name: name.into(),
+            address: address.into(),
+            pool: Some("main".into()),
+            first_port: 7000,
+            controller_count: 1,
+            is_listening: true,
+            ..Default::default()
+        };
+        for (own_address, other_address, expected) in [
+            ("127.0.0.2", "127.0.0.1", true),
+            ("192.0.2.2", "192.0.2.1", true),
+            ("127.0.0.1", "192.0.2.1", false),
+            ("localhost", "kiln-0.example.com", false),
+        ] {
+            let report = Report {
+                record: build_record("other", other_address),
+                ..Default::default()
+            };
+            let update = Update {
+                reports: vec![report],
+                ..Default::default()
+            };
+            let result = check_join(&build_record("own", own_address), None, &update);
+            assert_eq!(result.is_ok(), expected, "{own_address}: {result:?}");
+        }
+    }
 }

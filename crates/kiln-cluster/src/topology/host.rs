@@ -93,6 +93,11 @@ impl Host {
         }
     }
 
+    /// Returns whether the host drains or has left.
+    pub(crate) fn is_leaving(&self) -> bool {
+        matches!(self.get_state(), Some(HostState::Leaving | HostState::Left))
+    }
+
     /// Returns what the host has announced, if it belongs to a pool.
     pub fn get_pool_record(&self) -> Option<&HostRecord> {
         self.get_record().filter(|record| record.pool.is_some())

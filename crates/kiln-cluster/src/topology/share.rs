@@ -15,7 +15,7 @@ pub(crate) const TOOL: NodeKind = NodeKind::Worker { stage: Stage::Tool };
 /// What the settings of a gateway, controller or log replica take from the other hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {
-    /// The nodes of its kind, or for a log replica the declared groups. At least 1.
+    /// The nodes of its kind on the hosts that stay, or for a log replica the declared groups. At least 1.
     pub peer_count: u32,
     /// Its part of the cluster's rating.
     pub rated_call_count: u32,
@@ -74,8 +74,7 @@ impl ClusterConfig {
         let count_peers = |topology: &Topology| match node.kind {
             NodeKind::Log { .. } => topology.list_log_groups().len().max(1) as u32,
             kind => {
-                let hosts = (topology.hosts.iter())
-                    .filter(|host| host.get_state() != Some(HostState::Left));
+                let hosts = topology.hosts.iter().filter(|host| !host.is_leaving());
                 hosts.map(|host| host.count_nodes(kind)).sum::<u32>().max(1)
             }
         };
@@ -119,8 +118,7 @@ impl ClusterConfig {
         if self.settings.pools.is_empty() {
             return self.settings.calls;
         }
-        let hosts = (self.topology.hosts.iter())
-            .filter(|host| !matches!(host.get_state(), Some(HostState::Leaving | HostState::Left)));
+        let hosts = self.topology.hosts.iter().filter(|host| !host.is_leaving());
         hosts.map(|host| self.compute_host_rating(host)).sum()
     }
 

@@ -55,12 +55,8 @@ fn load_pool(states: &[HostState]) -> ClusterConfig {
 fn rating_is_the_sum_over_the_hosts_that_do_not_leave() {
     let config = load_pool(&HostState::ALL);
     assert_eq!(config.compute_rating(), 270);
-    assert_eq!(
-        config
-            .compute_share(&find_node(&config, "controller-up-1"))
-            .rated_call_count,
-        45
-    );
+    let share = config.compute_share(&find_node(&config, "controller-up-1"));
+    assert_eq!((share.rated_call_count, share.peer_count), (45, 270 / 45));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use anyhow::Result;
 use kiln_cluster::{
     Capacity, Cluster, ClusterStatus, NodeKind, Port, count_failed_calls, count_shed_calls,
 };
-use kiln_protocol::node::{Role, Stage};
+use kiln_protocol::node::{Problem, Role, Stage};
 
 pub(super) fn print_status(
     cluster: &Cluster,
@@ -29,7 +29,17 @@ pub(super) fn print_status(
     );
     let is_ready =
         (!nodes.is_empty() || host.is_some()) && nodes.iter().all(|(_, is_ready)| *is_ready);
-    let problems = status.list_problems();
+    let mut problems = status.list_problems();
+    let topology = &cluster.config.topology;
+    let lacks_controllers = host.is_none() && cluster.config.compute_rating() == 0;
+    if lacks_controllers && !topology.hosts.is_empty() {
+        problems.push(Problem {
+            kind: "no_capacity".to_owned(),
+            subject: "cluster".to_owned(),
+            detail: "no running host has a controller, so every call is refused; start a host of a pool in each zone".to_owned(),
+        });
+    }
+    let is_ready = is_ready && !lacks_controllers;
     let capacity = Capacity::from_status(&cluster.nodes, &status);
     if as_json {
         let hosts = serde_json::Map::from_iter(hosts.iter().map(|(host, record)| {

@@ -217,6 +217,16 @@ fn controllers_keep_every_stage_when_declared_hosts_stop_or_fail() {
 #[test]
 fn pool_grows_and_replaces_its_first_hosts_without_a_restart() {
     let mut hosts = Hosts::start_pool_cluster("");
+    wait_until(|| {
+        hosts
+            .directory
+            .run_command("cluster status --host h99")
+            .status
+            .success()
+    });
+    let output = hosts.directory.run_command("cluster status");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("no_capacity"));
     hosts.start_pool_hosts(0..3);
     hosts.wait_for_rating(30);
     hosts.place_call();
