@@ -30,6 +30,7 @@
 
 mod heard;
 mod limit;
+mod older_controller;
 mod panics;
 mod prompt_texts;
 mod reply;
@@ -174,7 +175,10 @@ impl<A: Agent> Dialogue for A {
     fn run_step(&self, input: &StepInput) -> Result<StepOutput, StepError> {
         let step = panics::catch_panic(|| {
             let mut state: A::State = parse_state(input, A::VERSION, A::migrate_state)?;
-            let reply = self.build_reply(&mut state, input);
+            let mut reply = self.build_reply(&mut state, input);
+            if let Some(next_input) = reply.build_follow_up_input(input) {
+                reply = reply.append_follow_up(self.build_reply(&mut state, &next_input));
+            }
             finish_step(&state, A::VERSION, input, reply)
         });
         step.unwrap_or(Err(StepError::Panic))
@@ -202,6 +206,7 @@ fn finish_step(
     reply: Reply,
 ) -> Result<StepOutput, StepError> {
     let Reply { text, mut plan } = reply;
+    older_controller::adapt_plan(&mut plan, input);
     plan.agent_version = (version != input.state_version()).then_some(version);
     plan.next_state = serde_json::to_string(state).map_err(StepError::State)?;
     Ok(StepOutput { reply: text, plan })

@@ -145,10 +145,15 @@ impl<A: StreamingAgent> StreamingDialogue for A {
     ) -> BoxFuture<'a, Result<(String, Plan), StepError>> {
         Box::pin(async move {
             let mut state: A::State = parse_state(input, A::VERSION, A::migrate_state)?;
-            let reply = self
+            let mut reply = self
                 .stream_reply(&mut state, input, speech)
                 .await
                 .map_err(StepError::Agent)?;
+            if let Some(next_input) = reply.build_follow_up_input(input) {
+                speech.say_text(&format!(" {} ", std::mem::take(&mut reply.text)));
+                let follow_up = self.stream_reply(&mut state, &next_input, speech).await;
+                reply = reply.append_follow_up(follow_up.map_err(StepError::Agent)?);
+            }
             let output = finish_step(&state, A::VERSION, input, reply)?;
             let last_words = format!("{} {}", &speech.text[speech.sent_length..], output.reply);
             Ok((join_words(&last_words), output.plan))

@@ -63,6 +63,7 @@ impl ClientDriver {
             Event::Connected {
                 connection,
                 service: Service::Ingest,
+                ..
             } => {
                 let zone = self.find_controller(connection)?.zone;
                 self.client.handle_connected(now, connection, zone);

@@ -333,7 +333,8 @@ fn has_failure(status: &ClusterStatus, node: &NodeSpec, text: &str) -> bool {
     (status.failures.get(&node.name)).is_some_and(|reason| reason.contains(text))
 }
 
-/// Log replicas come last, so that a missing peer of theirs blocks nothing else.
+/// Controllers come first, because a call that a new worker has served can move only to a controller that
+/// reaches one. Log replicas come last, so that a missing peer of theirs blocks nothing else.
 fn plan_batches<'a>(nodes: &[&'a NodeSpec]) -> Vec<Vec<&'a NodeSpec>> {
     let mut batches = vec![Vec::new(); WORKER_BATCH_COUNT];
     for stage in Stage::ALL {
@@ -347,6 +348,9 @@ fn plan_batches<'a>(nodes: &[&'a NodeSpec]) -> Vec<Vec<&'a NodeSpec>> {
     let others = nodes.iter().filter(|node| node.kind.role() != Role::Worker);
     batches.extend(others.map(|node| vec![*node]));
     batches.retain(|batch| !batch.is_empty());
-    batches.sort_by_key(|batch| batch[0].kind.role() == Role::Log);
+    batches.sort_by_key(|batch| {
+        let role = batch[0].kind.role();
+        (role == Role::Log, role != Role::Controller)
+    });
     batches
 }

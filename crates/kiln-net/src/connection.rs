@@ -117,11 +117,12 @@ impl Receiver {
 
     fn handle_hello_reply(&mut self, service: Service, payload: Bytes) -> io::Result<Event> {
         match HelloReply::decode(payload).map_err(to_invalid_data)?.result {
-            Some(hello_reply::Result::ProtocolVersion(_)) => {
+            Some(hello_reply::Result::ProtocolVersion(protocol_version)) => {
                 self.is_connecting = false;
                 Ok(Event::Connected {
                     connection: self.id,
                     service,
+                    protocol_version,
                 })
             }
             Some(hello_reply::Result::Refusal(reason)) => Err(to_invalid_data(reason)),

@@ -3,6 +3,9 @@
 use kiln_protocol::PROTOCOL_VERSION;
 use kiln_protocol::node::{ClusterId, Hello, Role, Service};
 
+/// The oldest version that the nodes of one cluster speak to each other.
+const MIN_CLUSTER_VERSION: u32 = 2;
+
 /// Returns the oldest protocol version that this build speaks to a `role` on `service`.
 ///
 /// The protocols of native clients and workers are public, and have only grown since version 1.
@@ -10,7 +13,7 @@ pub(crate) fn get_min_version(service: Service, role: Role) -> u32 {
     match (service, role) {
         (Service::Ingest, Role::Client)
         | (Service::Worker | Service::Directory | Service::Status, _) => 1,
-        _ => PROTOCOL_VERSION,
+        _ => MIN_CLUSTER_VERSION,
     }
 }
 
@@ -68,6 +71,7 @@ mod tests {
             (Service::Ingest, Role::Gateway, None, 1, None),
             (Service::Log, Role::Controller, None, 1, None),
             (Service::Gossip, Role::Log, None, 1, None),
+            (Service::Log, Role::Controller, Some(2), 2, Some(2)),
             (Service::Log, Role::Log, Some(1), 99, Some(PROTOCOL_VERSION)),
             (Service::Log, Role::Log, Some(98), 99, None),
             (Service::Worker, Role::Worker, None, 0, None),

@@ -190,6 +190,17 @@ impl Node {
         self.transport.connect(address, service)
     }
 
+    /// Like [`Self::connect`], but a peer whose protocol is older than `min_version` refuses the connection.
+    pub fn connect_with_min_version(
+        &mut self,
+        address: &str,
+        service: Service,
+        min_version: u32,
+    ) -> ConnectionId {
+        self.transport
+            .connect_with_min_version(address, service, min_version)
+    }
+
     /// Queues a protobuf message.
     pub fn send(&mut self, connection: ConnectionId, message: &impl Message) {
         self.transport.send(connection, message);
@@ -264,6 +275,7 @@ impl Node {
                 Event::Connected {
                     connection,
                     service,
+                    ..
                 }
                 | Event::Message {
                     connection,

@@ -47,6 +47,8 @@ pub enum Event {
     Connected {
         connection: ConnectionId,
         service: Service,
+        /// The negotiated version.
+        protocol_version: u32,
     },
     /// A message arrived.
     Message {
@@ -142,12 +144,23 @@ impl Transport {
     }
 
     pub(crate) fn connect(&mut self, address: &str, service: Service) -> ConnectionId {
+        self.connect_with_min_version(address, service, 0)
+    }
+
+    pub(crate) fn connect_with_min_version(
+        &mut self,
+        address: &str,
+        service: Service,
+        min_version: u32,
+    ) -> ConnectionId {
         let id = self.insert_connection(Some(service));
         self.send(
             id,
             &Hello {
                 service: service.into(),
-                min_protocol_version: Some(get_min_version(service, self.hello.role())),
+                min_protocol_version: Some(
+                    get_min_version(service, self.hello.role()).max(min_version),
+                ),
                 ..self.hello.clone()
             },
         );

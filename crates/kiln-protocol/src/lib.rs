@@ -37,8 +37,11 @@ macro_rules! include_packages {
 }
 include_packages!(dialogue, ingest, node, record, sequence, worker);
 
-/// The value of [`node::Hello::protocol_version`].
-pub const PROTOCOL_VERSION: u32 = 2;
+/// The value of [`node::Hello::protocol_version`]. Raise it when a worker may send what the last release's
+/// controllers cannot use. The worker must then adapt its results, or not serve them.
+pub const PROTOCOL_VERSION: u32 = 3;
+/// The first version whose controllers know named speech pools, languages and audio without word times.
+pub const SPEECH_OPTIONS_VERSION: u32 = 3;
 
 /// Number of zones, which is also the number of replicas in a log group.
 pub const ZONE_COUNT: u32 = 3;

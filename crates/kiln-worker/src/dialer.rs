@@ -31,16 +31,18 @@ pub(crate) struct Dialer {
     /// The names and addresses of the controllers from which the subset was last selected.
     candidates: Option<Vec<(String, String)>>,
     drain_timeout: Duration,
+    min_protocol_version: u32,
     /// By controller address.
     links: BTreeMap<String, Link>,
 }
 
 impl Dialer {
-    pub(crate) fn new(drain_timeout: Duration) -> Self {
+    pub(crate) fn new(drain_timeout: Duration, min_protocol_version: u32) -> Self {
         Self {
             subset: Subset::default(),
             candidates: None,
             drain_timeout,
+            min_protocol_version,
             links: BTreeMap::new(),
         }
     }
@@ -114,7 +116,13 @@ impl Dialer {
             }
             link.deadline = Timestamp::MAX;
             match (link.connection, link.removed_at) {
-                (None, None) => link.connection = Some(node.connect(address, Service::Worker)),
+                (None, None) => {
+                    link.connection = Some(node.connect_with_min_version(
+                        address,
+                        Service::Worker,
+                        self.min_protocol_version,
+                    ))
+                }
                 (None, Some(_)) => return false,
                 (Some(connection), None) => worker.set_connection_draining(connection, false),
                 (Some(connection), Some(removed_at)) => {

@@ -8,7 +8,7 @@ use kiln_liveness::{LoopMeter, LoopSample};
 use kiln_net::{Event, Node, read_clock, read_cpu_us};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::worker::{AgentDescription, ToWorker};
-use kiln_protocol::{Message, Timestamp};
+use kiln_protocol::{Message, SPEECH_OPTIONS_VERSION, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::dialer::Dialer;
@@ -45,12 +45,31 @@ impl Default for Settings {
     }
 }
 
+impl Settings {
+    /// Returns the oldest protocol whose controllers understand the worker's first message. An older
+    /// one would send a named pool the default pool's requests, or treat every agent as English.
+    fn compute_min_version(&self) -> u32 {
+        let has_languages = self.agent.as_ref().is_some_and(|agent| {
+            !agent.translations.is_empty() || agent.language.as_ref().is_some_and(|tag| tag != "en")
+        });
+        match self.pool.is_some() || has_languages {
+            true => SPEECH_OPTIONS_VERSION,
+            false => 0,
+        }
+    }
+}
+
 /// Serves `model` until the node has drained. The loop wakes only for input and for due output.
 ///
 /// A worker's metrics reach the cluster through the load in each message to its controllers.
 pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<()> {
     let drain_timeout = Duration::from_millis(settings.drain_timeout_ms);
-    let mut dialer = Dialer::new(drain_timeout);
+    let mut dialer = Dialer::new(
+        drain_timeout,
+        settings
+            .compute_min_version()
+            .max(model.get_min_protocol_version()),
+    );
     let mut worker = Worker::new(model, rand::random());
     let mut drain_deadline = None;
     let (mut cpu_us, mut next_cpu_sample_at) = (0, Timestamp::ZERO);
@@ -132,9 +151,14 @@ fn handle_event(
 ) {
     let closed_connection = match event {
         Event::MembersChanged => return dialer.update_subset(now, node),
-        Event::Connected { connection, .. } => {
+        Event::Connected {
+            connection,
+            protocol_version,
+            ..
+        } => {
             dialer.handle_connected(connection);
-            return worker.handle_connected(connection);
+            worker.handle_connected(connection);
+            return worker.set_protocol_version(connection, protocol_version);
         }
         Event::Message {
             connection,

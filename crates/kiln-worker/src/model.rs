@@ -36,6 +36,11 @@ pub trait Model {
         None
     }
 
+    /// The oldest `PROTOCOL_VERSION` whose controllers can use the model's output. It serves no older one.
+    fn get_min_protocol_version(&self) -> u32 {
+        0
+    }
+
     /// Starts `request`, whose kind matches [`Self::stage`], in a free slot.
     fn start_job(&mut self, now: Timestamp, job_id: JobId, request: Request);
 

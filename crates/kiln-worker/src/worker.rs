@@ -54,6 +54,8 @@ struct Connection {
     responses: Vec<Response>,
     needs_load: bool,
     is_draining: bool,
+    /// Absent if it is the current one.
+    protocol_version: Option<u32>,
 }
 
 struct Job {
@@ -107,6 +109,14 @@ impl<M: Model> Worker<M> {
         self.broadcast_load();
     }
 
+    /// Records the negotiated version, to which an agent adapts its results for `controller`.
+    pub fn set_protocol_version(&mut self, controller: ConnectionId, protocol_version: u32) {
+        if let Some(connection) = self.connections.get_mut(&controller) {
+            connection.protocol_version =
+                Some(protocol_version).filter(|version| *version < kiln_protocol::PROTOCOL_VERSION);
+        }
+    }
+
     /// Aborts the requests of a closed connection.
     pub fn handle_disconnected(&mut self, now: Timestamp, controller: ConnectionId) {
         self.now = now;
@@ -126,9 +136,13 @@ impl<M: Model> Worker<M> {
         connection.clock_offset.record_sample(now, message.clock_us);
         connection.needs_load |= message.requests_load;
         connection.latest_clock = Some((Timestamp::from_micros(message.clock_us), now));
+        let protocol_version = connection.protocol_version;
         // Free the slots of finished jobs before refusing a stream or preempting.
         self.drain_model_events(now);
-        for request in message.requests {
+        for mut request in message.requests {
+            if let Some(request::Kind::Reasoning(input)) = &mut request.kind {
+                input.protocol_version = protocol_version;
+            }
             self.enqueue_request(controller, request);
         }
         for fence in &message.fences {

@@ -150,6 +150,11 @@ impl ServerModel {
 }
 
 impl Model for ServerModel {
+    /// A server's word times may be late or absent.
+    fn get_min_protocol_version(&self) -> u32 {
+        kiln_protocol::SPEECH_OPTIONS_VERSION
+    }
+
     fn stage(&self) -> Stage {
         self.pool.stage
     }

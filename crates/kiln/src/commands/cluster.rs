@@ -59,7 +59,7 @@ enum Command {
     Reload,
     /// Drain and restart the nodes one after another, with the current binary and settings
     Restart {
-        /// Restart only the controllers, which an upgrade replaces on every host before any worker
+        /// Restart only the controllers
         #[arg(long)]
         controllers: bool,
     },
