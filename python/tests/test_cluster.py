@@ -23,6 +23,15 @@ KEY = f"count_{VERSION}"
 migrate_state = lambda version, state: {KEY: state[f"count_{version}"]}
 Agent("counter", run_step, greeting="Hello?", version=VERSION, migrate_state=migrate_state).run()
 """
+SWITCHBOARD_AGENT = """
+from kiln_voice import Agent
+
+async def run_step(step):
+    step.say_text("One moment.")
+    step.transfer_call("housing", summary="A flood.")
+
+Agent("switchboard", run_step, greeting="Hello?").run()
+"""
 
 
 class AgentCluster(Cluster):
@@ -106,6 +115,16 @@ def test_python_and_rust_agents_serve_two_numbers_over_tls(tmp_path):
                 wait_until(lambda: "taxi is booked" in read_taxi() and "come to it" in read_claim())
                 assert "Kinross Cars" in read_taxi() and "Kinross Mutual" in read_claim()
             assert len(list(tmp_path.glob("taxi-airport-*"))) == 1
+
+
+def test_python_agent_names_a_desk(tmp_path):
+    path = tmp_path / "switchboard.py"
+    path.write_text(SWITCHBOARD_AGENT)
+    settings = ['agent.switchboard.numbers=["*"]', "desk.housing.to=sip:housing@127.0.0.1"]
+    with start_cluster(tmp_path, *settings) as cluster, start_python_agent(cluster, path):
+        wait_for_agents(cluster)
+        with start_call(cluster, "1", "Help."):
+            wait_until(lambda: "to the desk `housing`" in cluster.read_transcript())
 
 
 def test_operator_executes_through_the_python_tool(tmp_path):
