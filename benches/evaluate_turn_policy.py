@@ -63,9 +63,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="a checkout of livekit/eot-bench")
     parser.add_argument("settings", nargs="*", default=[""], help="such as 'preset=\"fast\"'")
+    parser.add_argument("--scores-file", type=Path, help="the output of train_turn_score.py")
     parser.add_argument("--score", type=float, help="replaces every recorded score")
     arguments = parser.parse_args()
     pauses = read_pauses(arguments.data_directory)
+    if arguments.scores_file:
+        pauses["p_eot"] = [float(line) for line in arguments.scores_file.read_text().split()]
     if arguments.score is not None:
         pauses["p_eot"] = arguments.score
     print("part,turns,p50_wait_ms,p90_wait_ms,mean_wait_ms,interrupted_percent,settings")

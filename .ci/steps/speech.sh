@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Headless Chromium completes a claim in real speech. The first run downloads 194 MB of models.
+# Headless Chromium completes a claim in real speech. The first run downloads 217 MB of models.
 # phase: quiet
 # pip: playwright
 # apt: chromium

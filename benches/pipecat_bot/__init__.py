@@ -1,4 +1,4 @@
-"""A Pipecat claims agent with simulated models, for `compare_pipecat.py`."""
+"""Pipecat claims agents, with simulated models and with real ones."""
 
 import os
 

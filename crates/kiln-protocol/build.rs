@@ -12,6 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".kiln.dialogue.Plan.transfer")
         .boxed(".kiln.worker.Request.speech")
         .boxed(".kiln.ingest.EndCall.transfer")
+        .boxed(".kiln.record.UtteranceFinalized.revision")
         .extern_path(".kiln.common", "crate");
     for package in [
         ".kiln.dialogue",

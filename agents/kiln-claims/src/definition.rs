@@ -136,6 +136,11 @@ impl Definition {
         let first = all_prompts.next().expect("a definition has a language");
         Prompts {
             translations: all_prompts.collect(),
+            templates: self
+                .list_templates()
+                .into_iter()
+                .map(String::from)
+                .collect(),
             ..first
         }
     }

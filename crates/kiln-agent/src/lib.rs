@@ -94,6 +94,8 @@ pub struct Prompts {
     pub transfer_failed: String,
     /// Plays before the platform ends a silent call.
     pub goodbye: String,
+    /// Sentences that replies often contain, with `{placeholders}`. The built-in voice prepares them ahead.
+    pub templates: Vec<String>,
     /// What the turn policy knows about the language of the call.
     pub word_lists: WordLists,
     /// The BCP 47 tag of that language. Calls start in it.
@@ -109,6 +111,7 @@ impl Prompts {
             greeting: greeting.into(),
             language: kiln_protocol::DEFAULT_LANGUAGE.into(),
             translations: Vec::new(),
+            templates: Vec::new(),
             word_lists: spoken::build_english_word_lists(),
             filler: "One moment please.".into(),
             still_there: "Are you still there?".into(),

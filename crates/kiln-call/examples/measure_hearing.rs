@@ -167,12 +167,12 @@ impl Simulation {
                 };
                 let words = Vec::from_iter(has_speech.then_some(word));
                 let transcript = Transcript {
-                    end_of_turn_score: None,
                     first_frame,
                     end_frame,
                     words,
                     is_final: true,
                     has_speech: Some(has_speech),
+                    ..Default::default()
                 };
                 finalize.then_some((id, response::Kind::Transcript(transcript)))
             }

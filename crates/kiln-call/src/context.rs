@@ -64,6 +64,8 @@ pub struct LoadHint {
     pub first_clause: FirstClause,
     /// The time that the `asr` workers declare for a final. It raises `final_timeout_ms`.
     pub asr_compute_ms: u32,
+    /// The audio of a turn's earlier utterances that the `asr` workers ask for.
+    pub asr_context_ms: u32,
 }
 
 /// The size of a reply's first `tts` request. `journal/synthesis-load.md` compares them.

@@ -232,6 +232,9 @@ impl History {
             return;
         };
         self.speech_end_frame = self.speech_end_frame.max(utterance.end_frame);
+        if let Some(revision) = &utterance.revision {
+            revision.apply_to(self.utterances.iter_mut());
+        }
         if !utterance.is_backchannel {
             let pause_frames = first_word.first_frame.saturating_sub(self.word_end_frame);
             let pause_ms = pause_frames.saturating_mul(FRAME_MS);
@@ -250,7 +253,10 @@ impl History {
             self.last_word.clone_from(&last_word.text);
             self.is_last_word_digit = utterance.ends_in_digit();
         }
-        self.utterances.push(utterance.clone());
+        self.utterances.push(UtteranceFinalized {
+            revision: None,
+            ..utterance.clone()
+        });
     }
 
     /// Removes the input's state if the log already has it. Replicas keep records in memory.

@@ -241,7 +241,7 @@ impl LateSpeech {
                 .range(position..position + CONTEXT_FRAME_COUNT)
                 .map(|(_, audio)| *audio),
         );
-        let id = requester.start_request(RequestBody::Asr, context);
+        let id = requester.start_request(RequestBody::Asr(Vec::new()), context);
         context.outputs.push(Output::AsrAudio {
             is_mid_speech: false,
             id,

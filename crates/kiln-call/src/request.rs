@@ -5,10 +5,11 @@ use std::time::Duration;
 use kiln_protocol::dialogue::{AnswerKind, StepInput};
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{
-    AsrRequest, Priority, Request, TtsRequest, TurnDetectorRequest, request,
+    AsrRequest, EarlierUtterance, Priority, Request, TtsRequest, TurnDetectorRequest, request,
 };
 use kiln_protocol::{CallId, Epoch, Timestamp};
 
+use crate::recognizer::TurnAudio;
 use crate::{CommittedAction, Context, Output};
 
 /// Identifies a request among those of one [`crate::Call`] value. It is never reused.
@@ -48,8 +49,8 @@ pub struct StageRequest {
 /// The input of a stage.
 #[derive(Clone, Debug)]
 pub enum RequestBody {
-    /// Opens a stream for one utterance.
-    Asr,
+    /// Opens a stream for one utterance, which follows these in its turn.
+    Asr(Vec<EarlierUtterance>),
     /// Scores a pause.
     TurnDetector(TurnDetectorRequest),
     /// Runs a dialogue step.
@@ -69,7 +70,7 @@ impl StageRequest {
     /// Returns the stage that serves this request.
     pub fn get_stage(&self) -> Stage {
         match self.body {
-            RequestBody::Asr => Stage::Asr,
+            RequestBody::Asr(_) => Stage::Asr,
             RequestBody::TurnDetector(_) => Stage::TurnDetector,
             RequestBody::Reasoning { .. } => Stage::Reasoning,
             RequestBody::Tts(_) => Stage::Tts,
@@ -83,7 +84,8 @@ impl StageRequest {
         let has_slack = !self.slack.is_zero()
             || matches!(&self.body, RequestBody::Tts(clause) if clause.step > 0 || clause.first_word_index > 0);
         let kind = match self.body {
-            RequestBody::Asr => request::Kind::Asr(AsrRequest {
+            RequestBody::Asr(earlier_utterances) => request::Kind::Asr(AsrRequest {
+                earlier_utterances,
                 is_single_utterance: true,
                 expected_answer: Some(self.expected_answer.into()),
                 may_dictate_number: Some(self.may_dictate_number),
@@ -141,6 +143,7 @@ pub(crate) struct Requester {
     pub expected_answer: AnswerKind,
     /// That of [`StageRequest`].
     language: Option<String>,
+    pub turn_audio: TurnAudio,
     request_count: u32,
 }
 
@@ -151,6 +154,7 @@ impl Requester {
             turn: 0,
             expected_answer: AnswerKind::Open,
             language: None,
+            turn_audio: TurnAudio::default(),
             request_count: 0,
         }
     }

@@ -11,6 +11,7 @@ mod histogram;
 mod ids;
 mod names;
 mod prefetch;
+mod revision;
 mod segment;
 mod time;
 mod transcript;

@@ -41,6 +41,11 @@ pub trait Model {
         0
     }
 
+    /// For `asr`: how much audio of the turn's earlier utterances each request should carry.
+    fn max_context_duration(&self) -> Option<Duration> {
+        None
+    }
+
     /// Starts `request`, whose kind matches [`Self::stage`], in a free slot.
     fn start_job(&mut self, now: Timestamp, job_id: JobId, request: Request);
 

@@ -245,6 +245,7 @@ impl<M: Model> Worker<M> {
                 .model
                 .max_compute_time()
                 .map(|time| time.as_millis() as u32),
+            max_context_ms: (self.model.max_context_duration()).map(|time| time.as_millis() as u32),
             ..Default::default()
         }
     }

@@ -138,7 +138,7 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
         Command::ClaimsConformance(arguments) => return commands::conformance::run(arguments),
         #[cfg(feature = "benchmark")]
         Command::Wav(arguments) => return commands::wav::run(arguments),
-        Command::Speech(arguments) => return commands::speech::run(arguments),
+        Command::Speech(arguments) => return commands::speech::run(arguments, &application),
         Command::Stage(arguments) => return commands::stage::run(arguments),
         Command::Archive(arguments) => return commands::archive::run(arguments),
         Command::Operators(arguments) => return commands::operators::run(arguments),

@@ -60,6 +60,11 @@ pub(crate) trait Engine {
 
     fn get_slots_per_thread(&self) -> u32;
 
+    /// See [`Model::max_context_duration`].
+    fn get_context_duration(&self) -> Option<Duration> {
+        None
+    }
+
     /// Serves a typical request, which also proves that the model files work.
     fn warm_up(&self) -> Result<()>;
 
@@ -210,6 +215,10 @@ impl Model for SpeechModel {
 
     fn max_compute_time(&self) -> Option<Duration> {
         Some(self.response_time)
+    }
+
+    fn max_context_duration(&self) -> Option<Duration> {
+        self.engine.get_context_duration()
     }
 
     fn start_job(&mut self, _now: Timestamp, job_id: JobId, request: Request) {

@@ -7,23 +7,29 @@ use anyhow::{Context, Result};
 use rten::{Model, ModelOptions, RunOptions, ThreadPool, Value, ValueOrView};
 use serde::de::DeserializeOwned;
 
-fn describe_damage(path: &Path) -> String {
-    format!(
-        "cannot load {}; delete it to download it again",
-        path.display()
-    )
+/// Reads the model file at `path` and converts it with `parse`.
+pub(crate) fn load_file<T>(path: &Path, parse: impl FnOnce(Vec<u8>) -> Result<T>) -> Result<T> {
+    let result = std::fs::read(path).map_err(Into::into).and_then(parse);
+    result.with_context(|| {
+        format!(
+            "cannot load {}; delete it to download it again",
+            path.display()
+        )
+    })
+}
+
+pub(crate) fn parse_graph(bytes: Vec<u8>) -> Result<Model> {
+    Ok(ModelOptions::with_all_ops()
+        .prepack_weights(true)
+        .load(bytes)?)
 }
 
 pub(crate) fn load_graph(path: &Path) -> Result<Model> {
-    let model = ModelOptions::with_all_ops()
-        .prepack_weights(true)
-        .load_file(path);
-    model.with_context(|| describe_damage(path))
+    load_file(path, parse_graph)
 }
 
 pub(crate) fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = std::fs::read(path).with_context(|| describe_damage(path))?;
-    serde_json::from_slice(&bytes).with_context(|| describe_damage(path))
+    load_file(path, |bytes| Ok(serde_json::from_slice(&bytes)?))
 }
 
 /// Runs graphs on one thread, so that concurrent jobs share no work queue.

@@ -12,6 +12,8 @@ const DEFAULT_ENDPOINT: &str = "https://huggingface.co";
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const MOONSHINE_REVISION: &str =
     "onnx-community/moonshine-base-ONNX/resolve/b1e9b6aae3c3c7298f10c3798393fdf38e8fbbad";
+const MINILM_REVISION: &str =
+    "Xenova/all-MiniLM-L6-v2/resolve/751bff37182d3f1213fa05d7196b954e230abad9";
 const PIPER_REVISION: &str =
     "rhasspy/piper-voices/resolve/787e2bde51f316fdd6727dbe37b765f37c766413";
 
@@ -37,6 +39,16 @@ pub(crate) const MOONSHINE_TOKENIZER: ModelFile = ModelFile {
     path: "tokenizer.json",
     sha256: "7b913404bdd039af4756783218af4440bc07fb7d6d8258d677e34f95b3ec416f",
 };
+pub(crate) const MINILM_GRAPH: ModelFile = ModelFile {
+    revision: MINILM_REVISION,
+    path: "onnx/model_quantized.onnx",
+    sha256: "afdb6f1a0e45b715d0bb9b11772f032c399babd23bfc31fed1c170afc848bdb1",
+};
+pub(crate) const MINILM_VOCABULARY: ModelFile = ModelFile {
+    revision: MINILM_REVISION,
+    path: "vocab.txt",
+    sha256: "07eced375cec144d27c900241f3e339478dec958f92fddbc551f295c992038a3",
+};
 /// Every [`Voice`] has the phoneme ids of this file.
 pub(crate) const PIPER_CONFIG: ModelFile = ModelFile {
     revision: PIPER_REVISION,
@@ -53,6 +65,11 @@ pub struct Voice {
 }
 
 impl Voice {
+    /// Names the audio of this voice. Another release may pronounce a text differently.
+    pub(crate) fn get_cache_name(&self) -> String {
+        format!("{}-{}", &self.file.sha256[..16], env!("CARGO_PKG_VERSION"))
+    }
+
     /// The agent's voice.
     pub const AGENT: Self = Self {
         file: ModelFile {
@@ -62,25 +79,19 @@ impl Voice {
         },
         gain: 2.2,
     };
-    /// Other voices, for test callers.
-    pub const CALLERS: [Self; 2] = [
-        Self {
-            file: ModelFile {
-                revision: PIPER_REVISION,
-                path: "en/en_US/ljspeech/medium/en_US-ljspeech-medium.onnx",
-                sha256: "6f52a751e2349abe7a76735eb09dc1875298c77ea2342ffd2fef79ff81b87f22",
-            },
-            gain: 1.0,
+    /// Another voice, for test callers.
+    pub const CALLER: Self = Self {
+        file: ModelFile {
+            revision: PIPER_REVISION,
+            path: "en/en_US/ljspeech/medium/en_US-ljspeech-medium.onnx",
+            sha256: "6f52a751e2349abe7a76735eb09dc1875298c77ea2342ffd2fef79ff81b87f22",
         },
-        Self {
-            file: ModelFile {
-                revision: PIPER_REVISION,
-                path: "en/en_GB/cori/high/en_GB-cori-high.onnx",
-                sha256: "470b4dd634c98f8a4850d7626ffc3dfc90774628eeef6605a6dd8f88f30a5903",
-            },
-            gain: 1.0,
-        },
-    ];
+        gain: 1.0,
+    };
+}
+
+pub(crate) fn format_hexadecimal(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 /// A directory of model files. Only a missing file causes a request to the hub.
@@ -104,12 +115,19 @@ impl ModelStore {
         })
     }
 
+    /// Returns where `tts` workers keep the audio of fixed sentences. It can be deleted.
+    pub fn get_phrase_directory(&self) -> PathBuf {
+        self.directory.join("phrases")
+    }
+
     /// Downloads the missing files that a cluster needs.
     pub fn fetch_cluster_models(&self) -> Result<()> {
         [
             MOONSHINE_ENCODER,
             MOONSHINE_DECODER,
             MOONSHINE_TOKENIZER,
+            MINILM_GRAPH,
+            MINILM_VOCABULARY,
             PIPER_CONFIG,
             Voice::AGENT.file,
         ]
@@ -164,11 +182,7 @@ impl ModelStore {
             }
             anyhow::Ok(())
         })?;
-        let sha256: String = hasher
-            .finalize()
-            .iter()
-            .map(|byte| format!("{byte:02x}"))
-            .collect();
+        let sha256 = format_hexadecimal(&hasher.finalize());
         ensure!(
             sha256 == expected_sha256,
             "its SHA-256 is {sha256}, expected {expected_sha256}"

@@ -185,7 +185,8 @@ fn describe_damage(log: &CallLog, recording: &Recording) -> Vec<String> {
     gaps.chain(lost_entries).collect()
 }
 
-/// Decodes `records`, omitting the carrier state. Each segment gets the word times that were logged later.
+/// Decodes `records`, omitting the carrier state. Each segment gets the word times that were logged
+/// later, and each utterance its revised words.
 pub(crate) fn decode_records(records: &[LoggedRecord]) -> Result<Vec<Record>, Error> {
     let mut records: Vec<Record> = records
         .iter()
@@ -208,6 +209,15 @@ pub(crate) fn decode_records(records: &[LoggedRecord]) -> Result<Vec<Record>, Er
             (Some(Kind::SegmentStarted(segment)), _) => last_segment = Some(segment),
             (Some(Kind::SegmentTimed(timed)), Some(segment)) => segment.apply_times(timed),
             _ => {}
+        }
+    }
+    let mut utterances = Vec::new();
+    for record in &mut records {
+        if let Some(Kind::UtteranceFinalized(utterance)) = &mut record.kind {
+            if let Some(revision) = utterance.revision.take() {
+                revision.apply_to(utterances.iter_mut().map(std::ops::DerefMut::deref_mut));
+            }
+            utterances.push(utterance);
         }
     }
     Ok(records)

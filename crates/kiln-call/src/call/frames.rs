@@ -155,6 +155,8 @@ impl Call {
             self.line.reset_clock(context.now);
             let first_frame =
                 (index - self.recognizer.count_onset_frames()).max(self.history.sound_end_frame);
+            let revisable_frame = self.find_first_revisable_frame();
+            self.requester.turn_audio.discard_before(revisable_frame);
             self.requester.expected_answer = self.find_expected_answer(played, context);
             let mut utterance = Utterance::new(first_frame, played, overlaps_agent);
             utterance.frames_since_playout = self.playout.count_frames_since_playout(first_frame);
@@ -167,6 +169,15 @@ impl Call {
                 Utterance::new(index, played, overlaps_agent),
                 context.now,
             );
+        }
+    }
+
+    /// Returns the frame from which a transcript may revise earlier words. Consent is judged on each
+    /// utterance by itself, so that a later one cannot remove a refusal.
+    pub(super) fn find_first_revisable_frame(&self) -> u32 {
+        match self.is_consent_pending() {
+            true => u32::MAX,
+            false => self.history.committed_end_frame,
         }
     }
 
@@ -320,13 +331,21 @@ impl Call {
                 }),
                 is_question: utterance.is_question.then_some(true),
                 words: utterance.words,
+                revision: utterance.revision.filter(|revision| {
+                    is_speech && revision.first_frame >= self.find_first_revisable_frame()
+                }),
                 is_backchannel,
                 is_keypad: utterance.is_keypad,
                 played: utterance.played,
                 score: self.recognizer.get_score(utterance.first_frame),
                 ..Default::default()
             };
+            self.requester.turn_audio.update_words(&finalized);
+            let has_revision = finalized.revision.is_some();
             self.append_record(Kind::UtteranceFinalized(finalized), context);
+            for revised in self.history.utterances.iter().filter(|_| has_revision) {
+                self.requester.turn_audio.update_words(revised);
+            }
         }
     }
 }

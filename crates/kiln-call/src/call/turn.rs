@@ -165,6 +165,13 @@ impl Call {
             .filter(|utterance| !utterance.words.is_empty())
         {
             if !utterance.may_be_backchannel(&self.history.get_prompts(context).lexicon) {
+                if let Some(revision) = &utterance.revision {
+                    let mut words = &revision.words[..];
+                    let covered = (parts.iter_mut().rev()).filter(|part| {
+                        !part.is_keypad && part.frames.start >= revision.first_frame
+                    });
+                    covered.for_each(|part| part.words = std::mem::take(&mut words));
+                }
                 let score = self.recognizer.get_score(utterance.first_frame);
                 parts.push(TurnPart {
                     words: &utterance.words,

@@ -5,6 +5,7 @@
 
 mod extent;
 mod transcript;
+mod turn_audio;
 mod utterance;
 
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ use kiln_protocol::record::{Record, Word, record::Kind};
 use kiln_protocol::worker::{Transcript, TurnDetectorRequest};
 use kiln_protocol::{Audio, Timestamp};
 
+pub(crate) use self::turn_audio::TurnAudio;
 pub(crate) use self::utterance::{Progress, Utterance};
 use crate::policy::Preset;
 use crate::request::Requester;
@@ -280,6 +282,7 @@ impl Recognizer {
         utterance.logged_end_frame = logged_end_frame;
         utterance.progress = Progress::Ended;
         utterance.send_new_audio(false, requester, context);
+        (requester.turn_audio).push_utterance(&utterance, context.load.asr_context_ms);
         if context.settings.turn.preset != Preset::SilenceTimer {
             // Lost frames must not push the last word out of the window.
             let lost_count = utterance

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kiln_protocol::record::{PlayoutPosition, Word};
+use kiln_protocol::record::{PlayoutPosition, Revision, Word};
 use kiln_protocol::worker::Transcript;
 use kiln_protocol::{Audio, Timestamp, UNKNOWN_WORD};
 
@@ -65,6 +65,10 @@ pub(crate) struct Utterance {
     pub frames_since_playout: u32,
     pub is_keypad: bool,
     pub words: Vec<Word>,
+    /// The transcript's replacement of earlier words in the turn.
+    pub revision: Option<Box<Revision>>,
+    /// The first frame of the earlier utterances that each of `streams` has received.
+    context_start_frames: [u32; 2],
     /// The index after the last frame that `words` accounts for.
     pub recognized_end_frame: u32,
     /// The sound may hold speech that `words` lacks.
@@ -113,6 +117,8 @@ impl Utterance {
             overlaps_agent,
             is_keypad: false,
             words: Vec::new(),
+            revision: None,
+            context_start_frames: [first_frame; 2],
             recognized_end_frame: first_frame,
             streams: [None; 2],
             replay_at: Timestamp::MAX,
@@ -140,6 +146,23 @@ impl Utterance {
         self.streams.contains(&Some(id))
     }
 
+    fn open_stream(
+        &mut self,
+        slot: usize,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) -> RequestId {
+        let earlier = match self.is_prominent && self.stream_start_frame == self.first_frame {
+            true => requester.turn_audio.list_before(self.first_frame),
+            false => Vec::new(),
+        };
+        self.context_start_frames[slot] =
+            (earlier.first()).map_or(self.first_frame, |first| first.first_frame);
+        let id = requester.start_request(RequestBody::Asr(earlier), context);
+        self.streams[slot] = Some(id);
+        id
+    }
+
     /// Sends the frames that the stream lacks, and opens the stream with the first of them.
     pub fn send_new_audio(
         &mut self,
@@ -148,7 +171,7 @@ impl Utterance {
         context: &mut Context,
     ) {
         if self.sent_end_frame == self.first_frame {
-            self.streams[0] = Some(requester.start_request(RequestBody::Asr, context));
+            self.open_stream(0, requester, context);
         }
         for id in self.streams.into_iter().flatten() {
             self.send_audio(id, self.sent_end_frame, is_mid_speech, context);
@@ -220,6 +243,12 @@ impl Utterance {
         self.words.truncate(self.settled_word_count);
         self.words.append(&mut words);
         self.recognized_end_frame = end;
+        if start == self.first_frame {
+            let first_frame = self.context_start_frames[usize::from(self.streams[0] != Some(id))];
+            let words = normalize_words(&transcript.revised_words, first_frame..start);
+            self.revision = (has_words && first_frame < start && !words.is_empty())
+                .then(|| Box::new(Revision { first_frame, words }));
+        }
         if !transcript.is_final {
             return;
         }
@@ -272,8 +301,7 @@ impl Utterance {
             context
                 .outputs
                 .extend(self.streams[slot].map(Output::Abort));
-            let id = requester.start_request(RequestBody::Asr, context);
-            self.streams[slot] = Some(id);
+            let id = self.open_stream(slot, requester, context);
             self.send_audio(id, self.stream_start_frame, false, context);
             self.sent_end_frame = self.end_frame;
             self.replay_count += 1;

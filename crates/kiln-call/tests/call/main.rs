@@ -14,6 +14,7 @@ mod notes;
 mod payout;
 mod policy;
 mod random_faults;
+mod revision;
 mod session;
 mod sound;
 mod stage_faults;

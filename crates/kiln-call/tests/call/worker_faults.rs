@@ -28,7 +28,10 @@ fn rewrite_chunks(
     });
 }
 
-fn rewrite_transcripts(session: &mut Session, mut rewrite: impl FnMut(&mut Transcript) + 'static) {
+pub fn rewrite_transcripts(
+    session: &mut Session,
+    mut rewrite: impl FnMut(&mut Transcript) + 'static,
+) {
     session.host.rewrite_response = Box::new(move |response| {
         if let Kind::Transcript(transcript) = response {
             rewrite(transcript);

@@ -149,7 +149,7 @@ impl Job {
         match kind {
             response::Kind::Transcript(transcript) => {
                 transcript.is_final
-                    && matches!(self.request.kind, Some(request::Kind::Asr(asr)) if asr.is_single_utterance)
+                    && matches!(&self.request.kind, Some(request::Kind::Asr(asr)) if asr.is_single_utterance)
             }
             response::Kind::Words(words) => words.plan.is_some(),
             response::Kind::Chunk(chunk) => chunk.is_last,

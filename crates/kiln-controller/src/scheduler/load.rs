@@ -90,6 +90,9 @@ impl Scheduler {
                 .filter_map(|pool| pool.latency.compute_time)
                 .max()
                 .map_or(0, |time| time.as_millis() as u32),
+            asr_context_ms: (self.pools.iter().filter(|pool| pool.stage == Stage::Asr))
+                .map(|pool| pool.max_context_ms)
+                .fold(0, u32::max),
             has_tts_backlog: !self.pools[Stage::Tts as usize].deferred_jobs.is_empty(),
             first_clause: match self.pools[Stage::Tts as usize].latency.compute_time {
                 // The first audio of a model on a CPU takes longer for a longer text.

@@ -98,6 +98,8 @@ pub(super) struct Pool {
     own_request_count: f64,
     /// Requests of all controllers per slot, averaged over `RECENT_TIME_CONSTANT`. Above 1, requests queue.
     pub recent_utilization: f64,
+    /// The most that an available worker declares.
+    pub max_context_ms: u32,
     pub metrics: PoolMetrics,
 }
 
@@ -133,6 +135,7 @@ impl Pool {
             own_slot_count: 0.0,
             own_request_count: 0.0,
             recent_utilization: 0.0,
+            max_context_ms: 0,
             metrics: PoolMetrics::default(),
         }
     }
@@ -284,6 +287,7 @@ impl Pool {
     pub fn sample_utilization(&mut self) {
         let (mut request_count, mut slot_count) = (0.0, 0.0);
         self.own_slot_count = 0.0;
+        self.max_context_ms = 0;
         let mut compute_ms = None;
         for (_, worker) in self
             .workers
@@ -294,6 +298,7 @@ impl Pool {
             slot_count += f64::from(worker.load.slot_count);
             self.own_slot_count += worker.count_own_slots();
             compute_ms = compute_ms.max(worker.load.max_compute_ms);
+            self.max_context_ms = self.max_context_ms.max(worker.load.max_context_ms());
         }
         self.latency.compute_time =
             compute_ms.map(|time_ms| Duration::from_millis(time_ms.into()).min(MAX_COMPUTE_TIME));

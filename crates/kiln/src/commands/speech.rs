@@ -33,7 +33,7 @@ enum Command {
     Transcribe { file: PathBuf },
 }
 
-pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
+pub(crate) fn run(arguments: Arguments, application: &crate::Application) -> Result<ExitCode> {
     let store = ModelStore::new(arguments.model_directory)?;
     match arguments.command {
         Command::Download => {
@@ -45,15 +45,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             output_file,
             caller,
         } => {
-            let voice = if caller {
-                Voice::CALLERS[0]
-            } else {
-                Voice::AGENT
+            let (voice, templates) = match caller {
+                true => (Voice::CALLER, &[][..]),
+                false => (Voice::AGENT, &application.agent.get_prompts().templates[..]),
             };
-            write_wav(
-                &output_file,
-                &[&Synthesizer::load(&store, voice)?.synthesize_text(&text)?],
-            )?;
+            let synthesizer = Synthesizer::load(&store, voice, templates)?;
+            write_wav(&output_file, &[&synthesizer.synthesize_text(&text)?])?;
         }
         Command::Transcribe { file } => {
             let channels = read_wav(&file)?;

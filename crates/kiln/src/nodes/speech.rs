@@ -36,11 +36,12 @@ pub(crate) fn fetch_models(config: &ClusterConfig, host_name: Option<&str>) -> R
     Ok(())
 }
 
-/// Runs an `asr` or `tts` worker.
+/// Runs an `asr` or `tts` worker. The latter prepares the sentences of `templates`.
 pub(super) fn run_worker(
     context: &NodeContext,
     stage: Stage,
     worker_settings: kiln_worker::Settings,
+    templates: &[String],
 ) -> Result<()> {
     let (settings, store) = (
         load_settings(&context.config)?,
@@ -51,13 +52,15 @@ pub(super) fn run_worker(
     let wake_worker = move || handle.wake();
     let model = match stage {
         Stage::Asr => Recognizer::load(&store)?.start_model(&settings, wake_worker)?,
-        _ => Synthesizer::load(&store, Voice::AGENT)?.start_model(&settings, wake_worker)?,
+        _ => Synthesizer::load(&store, Voice::AGENT, templates)?
+            .start_model(&settings, wake_worker)?,
     };
     super::worker::serve_model(context, worker_settings, node, model)
 }
 
 /// Returns `text` in the agent's voice.
 pub(super) fn synthesize_prompt(config: &ClusterConfig, text: &str) -> Result<Vec<Audio>> {
-    let audio = Synthesizer::load(&open_store(config)?, Voice::AGENT)?.synthesize_text(text)?;
+    let audio =
+        Synthesizer::load(&open_store(config)?, Voice::AGENT, &[])?.synthesize_text(text)?;
     Ok(audio.as_chunks().0.to_vec())
 }

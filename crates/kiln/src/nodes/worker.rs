@@ -142,7 +142,8 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
             report_readiness(&context)?;
             return agents::join_workers(threads);
         } else if has_speech_models {
-            speech::run_worker(&context, stage, settings)?;
+            let agent = application.load_agent(config, DEFAULT_AGENT)?;
+            speech::run_worker(&context, stage, settings, &agent.get_prompts().templates)?;
             return agents::join_workers(threads);
         }
     }

@@ -114,12 +114,12 @@ impl Utterance {
                 end_frame: word.end_frame.min(end_frame),
             });
         Transcript {
-            end_of_turn_score: None,
             first_frame: self.first_frame,
             end_frame,
             words: words.collect(),
             is_final,
             has_speech: is_final.then_some(!self.words.is_empty()),
+            ..Default::default()
         }
     }
 }

@@ -205,9 +205,8 @@ pub fn build_asr_request(request_id: u64) -> Request {
     build_request(
         request_id,
         request::Kind::Asr(AsrRequest {
-            expected_answer: None,
-            may_dictate_number: None,
             is_single_utterance: true,
+            ..Default::default()
         }),
     )
 }

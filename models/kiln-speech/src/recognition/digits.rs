@@ -25,12 +25,21 @@ enum TokenClass {
     Other,
 }
 
-fn is_number_word(word: &str) -> bool {
-    NUMBER_WORDS
-        .iter()
-        .chain(&TENS)
-        .chain(&OTHER_NUMBER_TOKENS)
-        .any(|other| *other == word)
+pub(super) fn is_number_word(word: &str) -> bool {
+    let mut names = NUMBER_WORDS.iter().chain(&TENS).chain(&OTHER_NUMBER_TOKENS);
+    word.starts_with(|symbol: char| symbol.is_ascii_digit()) || names.any(|name| *name == word)
+}
+
+/// Counts the numerals in `text`, and one digit for each number word.
+pub(super) fn count_digits(text: &str) -> usize {
+    (kiln_protocol::split_transcript(&text.replace('-', " ")))
+        .filter(|word| is_number_word(word))
+        .map(|word| {
+            word.matches(|symbol: char| symbol.is_ascii_digit())
+                .count()
+                .max(1)
+        })
+        .sum()
 }
 
 /// Returns whether `text` is mostly number words, and the others are probably misheard ones.

@@ -1,14 +1,18 @@
 //! Speech recognition.
 
+mod dictation;
 mod digits;
+mod graphs;
 mod moonshine;
+mod repetition;
 mod silero;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod turn_score;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use kiln_audio::g711::ULAW_SILENCE;
@@ -19,20 +23,24 @@ use kiln_protocol::worker::{Request, StreamAudio, request, response};
 use self::moonshine::{Decoding, Hints, Moonshine};
 use self::silero::Detection;
 use self::stream::{Backend, Stream};
+use self::turn_score::TurnScorer;
 use crate::executor::{Engine, Job};
 use crate::runtime::Runner;
 use crate::{ModelStore, Settings, SpeechModel};
 
-/// A stream computes for about a sixth of its duration.
-const STREAMS_PER_THREAD: u32 = 6;
+/// A stream computes for less than a tenth of its duration.
+const STREAMS_PER_THREAD: u32 = 10;
+/// Twelve slow digits.
+const CONTEXT_DURATION: Duration = Duration::from_secs(10);
 /// A recording is transcribed in parts that this many silent frames separate.
 const SEPARATOR_FRAMES: usize = 25;
 
-/// Moonshine base and the Silero voice detector.
+/// Moonshine base, the Silero voice detector and the end-of-turn score.
 #[derive(Clone)]
 pub struct Recognizer {
     moonshine: Arc<Moonshine>,
     detector: Arc<rten::Model>,
+    scorer: Arc<TurnScorer>,
 }
 
 impl Recognizer {
@@ -41,6 +49,7 @@ impl Recognizer {
         Ok(Self {
             moonshine: Arc::new(Moonshine::load(store)?),
             detector: Arc::new(silero::load_detector()?),
+            scorer: Arc::new(TurnScorer::load(store)?),
         })
     }
 
@@ -111,6 +120,10 @@ impl Backend for Recognizer {
     fn decode_token(&self, runner: &Runner, decoding: &mut Decoding) -> Result<Option<String>> {
         self.moonshine.decode_token(runner, decoding)
     }
+
+    fn score_text(&self, runner: &Runner, text: &str) -> Result<f32> {
+        self.scorer.score_text(runner, text)
+    }
 }
 
 impl Engine for Recognizer {
@@ -120,6 +133,10 @@ impl Engine for Recognizer {
 
     fn get_slots_per_thread(&self) -> u32 {
         STREAMS_PER_THREAD
+    }
+
+    fn get_context_duration(&self) -> Option<Duration> {
+        Some(CONTEXT_DURATION)
     }
 
     fn warm_up(&self) -> Result<()> {

@@ -4,30 +4,28 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result};
 use kiln_audio::SAMPLE_RATE_HZ;
-use kiln_audio::resampler::Resampler;
-use kiln_protocol::dialogue::AnswerKind;
-use kiln_protocol::worker::AsrRequest;
 use rten::{Model, NodeId, Value};
 use rten_tensor::Tensor;
 use serde::Deserialize;
 
 use super::digits::{DigitBias, EXPECTED_BIAS, REPAIR_BIAS, is_damaged_dictation};
+use super::graphs::{extract_branch, rewrite_encoder};
+use super::repetition::{cut_runaway, remove_duplicates};
 use crate::ModelStore;
-use crate::runtime::{Runner, load_graph, load_json};
+use crate::runtime::{Runner, load_file, load_json, parse_graph};
 use crate::store::{MOONSHINE_DECODER, MOONSHINE_ENCODER, MOONSHINE_TOKENIZER};
+use kiln_audio::resampler::Resampler;
 
 const MODEL_RATE_HZ: usize = 16_000;
 const START_TOKEN: usize = 1;
 const END_TOKEN: usize = 2;
 /// Lower ids are control tokens and single bytes, which English text does not need.
 const FIRST_TEXT_TOKEN: usize = 259;
-/// Batch, heads, positions and head size.
-const EMPTY_CACHE_SHAPE: [usize; 4] = [1, 8, 0, 52];
 /// Silence before the audio, which starts at the first sound.
 const LEADING_SAMPLES: usize = 1_600;
 const PEAK_AMPLITUDE: f32 = 0.5;
-/// Ends a decoder that repeats itself. Digits take up to three tokens each.
-const MAX_TOKENS_PER_SECOND: usize = 13;
+/// Bounds the time of a pass. Digits take up to three tokens each.
+const MAX_TOKENS_PER_SECOND: f32 = 13.0;
 
 #[derive(Deserialize)]
 struct TokenizerFile {
@@ -41,14 +39,16 @@ struct TokenizerModel {
 
 /// One tensor of the decoder's attention cache.
 struct CacheTensor {
+    first_output_id: NodeId,
     input_id: NodeId,
-    output_id: NodeId,
-    /// It depends only on the audio, so only the first step computes it.
-    is_constant: bool,
+    /// `None` if the tensor depends only on the audio.
+    output_id: Option<NodeId>,
 }
 
 pub(super) struct Moonshine {
     encoder: Model,
+    first_decoder: Model,
+    /// Decodes the later tokens.
     decoder: Model,
     cache_tensors: Vec<CacheTensor>,
     tokens: Vec<String>,
@@ -61,7 +61,9 @@ pub(super) struct Moonshine {
 pub(super) struct Hints {
     /// Forbids an empty transcript, which the model often prefers for telephone speech.
     pub has_speech: bool,
-    pub options: AsrRequest,
+    pub expects_digits: bool,
+    /// The caller may dictate digits unasked.
+    pub may_dictate_number: bool,
 }
 
 pub(super) struct Decoding {
@@ -69,7 +71,7 @@ pub(super) struct Decoding {
     hidden_states: Value,
     cache: Vec<Value>,
     token_ids: Vec<usize>,
-    max_token_count: usize,
+    duration_s: f32,
     /// In a second pass, the text of the first. It stands unless the second has only numbers.
     first_text: Option<String>,
 }
@@ -83,25 +85,34 @@ impl Moonshine {
             .iter()
             .map(|(token, _)| token.replace('▁', " "))
             .collect();
-        let decoder = load_graph(&store.fetch_file(MOONSHINE_DECODER)?)?;
+        let (first_decoder, decoder) = load_file(&store.fetch_file(MOONSHINE_DECODER)?, |bytes| {
+            let load_branch = |name| parse_graph(extract_branch(&bytes, name)?);
+            Ok((load_branch("else_branch")?, load_branch("then_branch")?))
+        })?;
         let find_cache_tensor = |&input_id: &NodeId| {
             let suffix = decoder
                 .node_info(input_id)?
                 .name()?
                 .strip_prefix("past_key_values")?;
+            let name = format!("present{suffix}");
             Some(CacheTensor {
+                first_output_id: first_decoder.find_node(&name)?,
                 input_id,
-                output_id: decoder.find_node(&format!("present{suffix}"))?,
-                is_constant: suffix.contains("encoder"),
+                output_id: decoder
+                    .find_node(&name)
+                    .filter(|_| suffix.contains("decoder")),
             })
         };
         Ok(Self {
-            encoder: load_graph(&store.fetch_file(MOONSHINE_ENCODER)?)?,
+            encoder: load_file(&store.fetch_file(MOONSHINE_ENCODER)?, |bytes| {
+                parse_graph(rewrite_encoder(&bytes)?)
+            })?,
             cache_tensors: decoder
                 .input_ids()
                 .iter()
                 .filter_map(find_cache_tensor)
                 .collect(),
+            first_decoder,
             decoder,
             digit_bias: DigitBias::new(&tokens),
             tokens,
@@ -125,10 +136,10 @@ impl Moonshine {
         Ok(Decoding {
             hints,
             hidden_states,
-            cache: self.create_cache(),
+            cache: Vec::new(),
             first_text: None,
             token_ids: Vec::new(),
-            max_token_count: (MAX_TOKENS_PER_SECOND * sample_count).div_ceil(MODEL_RATE_HZ),
+            duration_s: samples.len() as f32 / SAMPLE_RATE_HZ as f32,
         })
     }
 
@@ -138,12 +149,13 @@ impl Moonshine {
         logits.truncate(self.tokens.len());
         let Hints {
             has_speech,
-            options,
+            expects_digits,
+            may_dictate_number,
         } = decoding.hints;
         if decoding.first_text.is_some() {
             self.digit_bias
                 .adjust_logits(&decoding.token_ids, REPAIR_BIAS, &mut logits);
-        } else if has_speech && options.expected_answer() == AnswerKind::Digits {
+        } else if has_speech && expects_digits {
             self.digit_bias
                 .adjust_logits(&decoding.token_ids, EXPECTED_BIAS, &mut logits);
         }
@@ -155,65 +167,60 @@ impl Moonshine {
         if decoding.first_text.is_some() && self.digit_bias.is_other_word(token_id) {
             return Ok(decoding.first_text.take());
         }
-        if token_id != END_TOKEN && decoding.token_ids.len() < decoding.max_token_count {
+        let text = String::from_iter(
+            decoding
+                .token_ids
+                .iter()
+                .map(|id| self.tokens[*id].as_str()),
+        );
+        // The last word of `text` is whole only if the next token starts another.
+        let cut_text = (token_id == END_TOKEN || self.tokens[token_id].starts_with(' '))
+            .then(|| cut_runaway(&text, decoding.duration_s))
+            .flatten();
+        let max_token_count = 2.0 + MAX_TOKENS_PER_SECOND * decoding.duration_s;
+        if token_id != END_TOKEN
+            && cut_text.is_none()
+            && (decoding.token_ids.len() as f32) < max_token_count
+        {
             decoding.token_ids.push(token_id);
             return Ok(None);
         }
-        let text: String = decoding
-            .token_ids
-            .drain(..)
-            .map(|id| self.tokens[id].as_str())
-            .collect();
-        let may_be_dictation =
-            options.may_dictate_number() || options.expected_answer() == AnswerKind::Digits;
+        let text = remove_duplicates(cut_text.unwrap_or(text));
+        let may_be_dictation = may_dictate_number || expects_digits;
         if decoding.first_text.is_none() && may_be_dictation && is_damaged_dictation(&text) {
-            (decoding.first_text, decoding.cache) = (Some(text), self.create_cache());
+            (decoding.first_text, decoding.token_ids) = (Some(text), Vec::new());
             return Ok(None);
         }
         Ok(Some(text))
     }
 
-    fn create_cache(&self) -> Vec<Value> {
-        vec![Tensor::<f32>::zeros(&EMPTY_CACHE_SHAPE).into(); self.cache_tensors.len()]
-    }
-
     fn compute_logits(&self, runner: &Runner, decoding: &mut Decoding) -> Result<Vec<f32>> {
-        let decoder = &self.decoder;
-        let has_cache = !decoding.token_ids.is_empty();
-        let last_token_id = *decoding.token_ids.last().unwrap_or(&START_TOKEN);
-        let mut inputs = vec![
-            (
-                decoder.node_id("input_ids")?,
-                Tensor::from_data(&[1, 1], vec![last_token_id as i32]).into(),
-            ),
-            (
-                decoder.node_id("encoder_hidden_states")?,
-                (&decoding.hidden_states).into(),
-            ),
-            (
-                decoder.node_id("use_cache_branch")?,
-                Tensor::from_data(&[1], vec![i32::from(has_cache)]).into(),
-            ),
-        ];
+        let last_token_id = decoding.token_ids.last().copied();
+        let decoder = last_token_id.map_or(&self.first_decoder, |_| &self.decoder);
+        let token = Tensor::from_data(&[1, 1], vec![last_token_id.unwrap_or(START_TOKEN) as i32]);
+        let mut inputs = vec![(decoder.node_id("input_ids")?, token.into())];
         let tensors = self.cache_tensors.iter();
-        inputs.extend(
-            tensors
-                .clone()
-                .zip(&decoding.cache)
-                .map(|(tensor, value)| (tensor.input_id, value.into())),
-        );
-        let changed_tensors = tensors
-            .enumerate()
-            .filter(|(_, tensor)| !(has_cache && tensor.is_constant));
-        let mut output_ids: Vec<_> = changed_tensors
-            .clone()
-            .map(|(_, tensor)| tensor.output_id)
-            .collect();
+        let mut output_ids = Vec::new();
+        if last_token_id.is_some() {
+            let input_ids = tensors.clone().map(|tensor| tensor.input_id);
+            inputs.extend(input_ids.zip(decoding.cache.iter().map(Into::into)));
+            output_ids.extend(tensors.clone().filter_map(|tensor| tensor.output_id));
+        } else {
+            let states = (&decoding.hidden_states).into();
+            inputs.push((decoder.node_id("encoder_hidden_states")?, states));
+            output_ids.extend(tensors.clone().map(|tensor| tensor.first_output_id));
+        }
         output_ids.push(decoder.node_id("logits")?);
         let mut outputs = decoder.run(inputs, &output_ids, runner.build_options())?;
         let logits = outputs.pop().expect("there is an output for each id");
-        for ((index, _), value) in changed_tensors.zip(outputs) {
-            decoding.cache[index] = value;
+        if last_token_id.is_some() {
+            let changed = (decoding.cache.iter_mut().zip(tensors))
+                .filter(|(_, tensor)| tensor.output_id.is_some());
+            changed
+                .zip(outputs)
+                .for_each(|((value, _), output)| *value = output);
+        } else {
+            decoding.cache = outputs;
         }
         Ok(logits.into_shape_vec::<f32, 3>()?.1)
     }

@@ -1,16 +1,17 @@
 //! Decides which parts of a growing utterance to decode, because the model cannot stream.
 //!
-//! A pass that starts in a pause becomes the final transcript if no speech follows it. A long
+//! Passes start in pauses, and one becomes the final transcript if no speech follows it. A long
 //! utterance is settled in segments, which bounds the time of a step and of the final.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use kiln_audio::g711::decode_frame;
+use kiln_audio::g711::decode_ulaw;
 use kiln_audio::{FRAME_BYTES, SILENT_FRAME};
 use kiln_protocol::worker::{AsrRequest, StreamAudio, Transcript, Word, response};
 
+use super::dictation::{Dictation, Recognition};
 use super::moonshine::Hints;
 use super::silero::{Detection, WINDOW_SAMPLES};
 use crate::executor::{Job, Progress, StepContext};
@@ -19,12 +20,12 @@ use crate::runtime::Runner;
 /// Two minutes, which exceeds a controller's longest utterance.
 const MAX_STREAM_FRAMES: usize = 6_000;
 const MAX_SEGMENT_FRAMES: usize = 400;
+/// A longer utterance needs no earlier groups to be heard well.
+const MAX_GROUP_FRAMES: usize = 250;
 /// The quiet frames that make a pause.
 const PAUSE_FRAMES: usize = 4;
 /// A final leaves at most this many quiet frames at its end undecoded.
 const MAX_UNDECODED_FRAMES: usize = 8;
-/// The new audio that starts a partial in mid-speech, or half of the decoded audio if that is more.
-const MIN_PARTIAL_FRAMES: usize = 40;
 /// How long work in mid-speech yields to work that a reply waits for.
 const MID_SPEECH_SLACK: Duration = Duration::from_secs(1);
 const SPEECH_PROBABILITY: f32 = 0.5;
@@ -57,6 +58,18 @@ pub(super) trait Backend: Send {
         runner: &Runner,
         decoding: &mut Self::Decoding,
     ) -> Result<Option<String>>;
+
+    /// Returns the probability that a pause after `text` ends the turn.
+    fn score_text(&self, runner: &Runner, text: &str) -> Result<f32>;
+}
+
+/// What a pass is decoding.
+enum Scope {
+    Utterance,
+    /// The utterance after the earlier groups of a number.
+    Number,
+    /// The utterance, because the number's text disagrees with the earlier groups.
+    LastGroup(String),
 }
 
 /// One decoding of the frames from `Stream::settled_end` to `end`.
@@ -64,6 +77,7 @@ struct Pass<Decoding> {
     end: usize,
     /// The words will not be revised.
     is_segment: bool,
+    scope: Scope,
     decoding: Decoding,
 }
 
@@ -71,6 +85,7 @@ struct Pass<Decoding> {
 pub(super) struct Stream<B: Backend> {
     backend: B,
     options: AsrRequest,
+    dictation: Dictation,
     first_frame: Option<u32>,
     samples: Vec<f32>,
     frame_energies: Vec<f32>,
@@ -79,16 +94,22 @@ pub(super) struct Stream<B: Backend> {
     deadline: Instant,
     pass: Option<Pass<B::Decoding>>,
     words: Vec<Word>,
+    revised_words: Vec<Word>,
     /// The end of the frames that `words` describes.
     decoded_end: usize,
     settled_end: usize,
     settled_word_count: usize,
 }
 
+fn convert_sample(code: u8) -> f32 {
+    f32::from(decode_ulaw(code)) / 32_768.0
+}
+
 impl<B: Backend> Stream<B> {
     pub fn new(backend: B, options: AsrRequest) -> Self {
         Self {
             backend,
+            dictation: Dictation::new(&options),
             options,
             first_frame: None,
             samples: Vec::new(),
@@ -98,6 +119,7 @@ impl<B: Backend> Stream<B> {
             deadline: Instant::now(),
             pass: None,
             words: Vec::new(),
+            revised_words: Vec::new(),
             decoded_end: 0,
             settled_end: 0,
             settled_word_count: 0,
@@ -122,7 +144,7 @@ impl<B: Backend> Stream<B> {
             "the utterance exceeds {MAX_STREAM_FRAMES} frames"
         );
         for frame in std::iter::repeat_n(&SILENT_FRAME, start - self.count_frames()).chain(frames) {
-            let samples = decode_frame(frame).map(|sample| f32::from(sample) / 32_768.0);
+            let samples = frame.map(convert_sample);
             self.frame_energies
                 .push(samples.iter().map(|sample| sample * sample).sum());
             self.samples.extend(samples);
@@ -187,32 +209,74 @@ impl<B: Backend> Stream<B> {
         Some(start + offset + PAUSE_FRAMES)
     }
 
-    fn needs_pass(&self) -> bool {
-        let end = self.count_frames();
-        if self.is_complete_at(end) {
-            return !self.is_complete_at(self.decoded_end);
-        }
-        end - self.decoded_end >= MIN_PARTIAL_FRAMES.max((self.decoded_end - self.settled_end) / 2)
-            && self.find_speech(self.decoded_end..end).is_some()
+    fn encode_audio(
+        &self,
+        runner: &Runner,
+        earlier_audio: &[u8],
+        end: usize,
+    ) -> Result<B::Decoding> {
+        // Audio that the detector rejects is decoded too, so both models must miss a word to lose it.
+        let hints = Hints {
+            has_speech: !earlier_audio.is_empty()
+                || self.judge_speech(self.settled_end..end) == Some(true),
+            expects_digits: self.dictation.expects_digits,
+            may_dictate_number: self.options.may_dictate_number(),
+        };
+        let mut samples = Vec::from_iter(earlier_audio.iter().copied().map(convert_sample));
+        samples.extend(&self.samples[self.settled_end * FRAME_BYTES..end * FRAME_BYTES]);
+        self.backend.encode_audio(runner, &samples, hints)
     }
 
     fn start_pass(&mut self, runner: &Runner, end: usize, is_segment: bool) -> Result<()> {
-        // Audio that the detector rejects is decoded too, so both models must miss a word to lose it.
-        let hints = Hints {
-            has_speech: self.judge_speech(self.settled_end..end) == Some(true),
-            options: self.options,
+        let may_be_group = end <= MAX_GROUP_FRAMES && self.judge_speech(0..end) != Some(false);
+        let earlier_audio = if may_be_group && !is_segment {
+            self.dictation.join_audio()
+        } else {
+            Vec::new()
         };
-        let samples = &self.samples[self.settled_end * FRAME_BYTES..end * FRAME_BYTES];
         self.pass = Some(Pass {
             end,
             is_segment,
-            decoding: self.backend.encode_audio(runner, samples, hints)?,
+            scope: if earlier_audio.is_empty() {
+                Scope::Utterance
+            } else {
+                Scope::Number
+            },
+            decoding: self.encode_audio(runner, &earlier_audio, end)?,
         });
         Ok(())
     }
 
+    /// Decodes a token of `pass`. Returns its result after the last one.
+    fn advance_pass(
+        &self,
+        runner: &Runner,
+        pass: &mut Pass<B::Decoding>,
+    ) -> Result<Option<Recognition>> {
+        let Some(text) = self.backend.decode_token(runner, &mut pass.decoding)? else {
+            return Ok(None);
+        };
+        Ok(match &pass.scope {
+            Scope::Utterance => Some(Recognition {
+                text,
+                revised_words: Vec::new(),
+            }),
+            Scope::LastGroup(whole) => Some(self.dictation.choose_words(whole, text)),
+            Scope::Number => {
+                let extension = self.dictation.find_extension(&text);
+                if extension.is_none() {
+                    pass.scope = Scope::LastGroup(text);
+                    pass.decoding = self.encode_audio(runner, &[], pass.end)?;
+                }
+                extension
+            }
+        })
+    }
+
     /// Replaces the unsettled words. The model gives no times, so words share the speech by length.
-    fn apply_text(&mut self, pass: &Pass<B::Decoding>, text: &str) {
+    fn apply_words(&mut self, pass: &Pass<B::Decoding>, recognition: Recognition) {
+        let text = recognition.text;
+        self.revised_words = recognition.revised_words;
         let frames = self.settled_end..pass.end;
         // The detector is late at an onset, and an answer must not seem later than it was.
         let speech = frames.start..self.find_speech(frames.clone()).unwrap_or(frames).end;
@@ -235,7 +299,23 @@ impl<B: Backend> Stream<B> {
         }
     }
 
-    fn build_transcript(&self) -> response::Kind {
+    fn score_turn(&self, runner: &Runner) -> Result<Option<f32>> {
+        let mut texts = Vec::from_iter(self.revised_words.iter().map(|word| &*word.text));
+        if texts.is_empty() {
+            texts.extend(
+                self.options
+                    .earlier_utterances
+                    .iter()
+                    .map(|earlier| &*earlier.text),
+            );
+        }
+        texts.extend(self.words.iter().map(|word| &*word.text));
+        (!self.words.is_empty())
+            .then(|| self.backend.score_text(runner, &texts.join(" ")))
+            .transpose()
+    }
+
+    fn build_transcript(&self, end_of_turn_score: Option<f32>) -> response::Kind {
         let is_final = self.is_finalized;
         let end = if is_final {
             self.count_frames()
@@ -247,24 +327,10 @@ impl<B: Backend> Stream<B> {
             end_frame: self.convert_to_call_frame(end),
             words: self.words.clone(),
             is_final,
+            revised_words: self.revised_words.clone(),
             has_speech: self.judge_speech(0..end).filter(|_| is_final),
-            end_of_turn_score: self
-                .words
-                .last()
-                .filter(|_| is_final)
-                .map(|word| score_ending(&word.text)),
+            end_of_turn_score,
         })
-    }
-}
-
-/// Estimates from the model's punctuation whether the turn has ended. See `journal/real-speech.md`.
-fn score_ending(last_word: &str) -> f32 {
-    if last_word.ends_with("...") || last_word.ends_with([',', '-']) {
-        0.2
-    } else if last_word.ends_with(['.', '?', '!']) {
-        0.75
-    } else {
-        0.4
     }
 }
 
@@ -287,23 +353,22 @@ impl<B: Backend> Job for Stream<B> {
                 self.deadline += MID_SPEECH_SLACK;
             }
         } else if let Some(mut pass) = self.pass.take() {
-            if let Some(text) = self
-                .backend
-                .decode_token(context.runner, &mut pass.decoding)?
-            {
-                self.apply_text(&pass, &text);
+            if let Some(recognition) = self.advance_pass(context.runner, &mut pass)? {
+                self.apply_words(&pass, recognition);
                 context
                     .outputs
-                    .extend((!self.is_finalized).then(|| self.build_transcript()));
+                    .extend((!self.is_finalized).then(|| self.build_transcript(None)));
             } else {
                 self.pass = Some(pass);
             }
         } else if self.is_finalized && self.is_complete_at(self.decoded_end) {
-            context.outputs.push(self.build_transcript());
+            let score = self.score_turn(context.runner)?;
+            context.outputs.push(self.build_transcript(score));
             return Ok(Progress::Finished);
         } else if let Some(end) = self.find_segment_end() {
             self.start_pass(context.runner, end, true)?;
-        } else if self.needs_pass() {
+        } else if self.is_complete_at(self.count_frames()) && !self.is_complete_at(self.decoded_end)
+        {
             self.start_pass(context.runner, self.count_frames(), false)?;
         } else {
             return Ok(Progress::AwaitingAudio);

@@ -1,6 +1,7 @@
 //! Tests of [`Stream`] on a backend that transcribes each run of loud samples as one word.
 
-use kiln_protocol::worker::Transcript;
+use kiln_protocol::dialogue::AnswerKind;
+use kiln_protocol::worker::{AsrRequest, EarlierUtterance, Transcript};
 use parking_lot::Mutex;
 
 use super::silero::WINDOW_SAMPLES;
@@ -25,7 +26,7 @@ impl Backend for RunCounter {
 
     fn encode_audio(&self, _: &Runner, samples: &[f32], _: Hints) -> Result<String> {
         self.0.lock().push(samples.len() / FRAME_BYTES);
-        Ok("word. ".repeat(
+        Ok("one. ".repeat(
             samples
                 .split(|sample| *sample == 0.0)
                 .filter(|run| !run.is_empty())
@@ -35,6 +36,10 @@ impl Backend for RunCounter {
 
     fn decode_token(&self, _: &Runner, text: &mut String) -> Result<Option<String>> {
         Ok(Some(text.clone()))
+    }
+
+    fn score_text(&self, _: &Runner, text: &str) -> Result<f32> {
+        Ok(1.0 / text.split(' ').count() as f32)
     }
 }
 
@@ -82,7 +87,7 @@ fn partial_at_a_pause_becomes_the_final_without_another_pass() {
         (last.first_frame, last.words[0].end_frame, last.end_frame),
         (100, 120, 130)
     );
-    assert!(last.end_of_turn_score > Some(0.5));
+    assert_eq!(last.end_of_turn_score, Some(1.0));
 }
 
 #[test]
@@ -91,6 +96,41 @@ fn speech_after_a_partial_is_decoded() {
         run_stream([build_audio(0, 20, 4, false), build_audio(26, 2, 2, true)]);
     assert_eq!(pass_lengths, [24, 30]);
     assert_eq!(transcripts[1].words.len(), 2);
+}
+
+#[test]
+fn nothing_is_decoded_in_mid_speech() {
+    let messages = (0..4).map(|index| build_audio(index * 48, 48, 0, false));
+    assert_eq!(run_stream(messages), (Vec::new(), Vec::new()));
+}
+
+#[test]
+fn group_of_a_number_is_decoded_after_the_earlier_ones_and_scored_with_them() {
+    for (earlier_text, expected_lengths, revised_count) in
+        [("one", &[60][..], 0), ("won", &[60, 30], 1)]
+    {
+        let backend = RunCounter::default();
+        let options = AsrRequest {
+            expected_answer: Some(AnswerKind::Digits.into()),
+            earlier_utterances: vec![EarlierUtterance {
+                first_frame: 0,
+                audio: build_audio(0, 20, 10, false).audio,
+                text: earlier_text.into(),
+            }],
+            ..Default::default()
+        };
+        let outputs = Stream::new(backend.clone(), options)
+            .run_until_blocked(vec![build_audio(50, 20, 10, true)]);
+        let [response::Kind::Transcript(last)] = &outputs.unwrap()[..] else {
+            panic!("expected one transcript")
+        };
+        assert_eq!(*backend.0.lock(), expected_lengths);
+        assert_eq!(
+            (last.words.len(), last.revised_words.len()),
+            (1, revised_count)
+        );
+        assert_eq!(last.end_of_turn_score, Some(0.5));
+    }
 }
 
 #[test]

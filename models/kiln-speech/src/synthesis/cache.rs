@@ -1,52 +1,48 @@
-//! Keeps the audio of clauses that several calls use, such as "One moment."
+//! Keeps the audio of the agent's fixed sentences, and of other text that several calls use.
 //!
-//! A clause of only one call may hold that caller's data, so nothing but its hash is kept.
+//! The text of only one call may hold that caller's data, so nothing but its hash is kept.
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use kiln_protocol::CallId;
-use kiln_protocol::worker::AudioChunk;
 
-/// A full table is emptied. The frequent clauses return within seconds.
+use super::piper::Recording;
+
+/// A full table is emptied. The frequent texts return within seconds.
 const MAX_HASH_COUNT: usize = 65_536;
-const MAX_CLAUSE_COUNT: usize = 1_024;
-
-#[derive(Debug, PartialEq)]
-pub(super) enum Lookup {
-    Hit(Vec<AudioChunk>),
-    /// Another call has used the clause, so it should be inserted.
-    Shared,
-    Private,
-}
+const MAX_SHARED_COUNT: usize = 1_024;
 
 #[derive(Default)]
-pub(super) struct ClauseCache {
-    /// The first call that used each clause, by the hash of its text.
+pub(super) struct RecordingCache {
+    fixed: HashMap<String, Arc<Recording>>,
+    shared: HashMap<String, Arc<Recording>>,
+    /// The first call that used each text, by the text's hash.
     first_calls: HashMap<u64, CallId>,
-    clauses: HashMap<String, Vec<AudioChunk>>,
 }
 
-impl ClauseCache {
-    pub fn look_up_clause(&mut self, text: &str, call_id: CallId) -> Lookup {
-        if let Some(chunks) = self.clauses.get(text) {
-            return Lookup::Hit(chunks.clone());
-        }
+impl RecordingCache {
+    pub fn get_recording(&self, text: &str) -> Option<Arc<Recording>> {
+        self.fixed.get(text).or(self.shared.get(text)).cloned()
+    }
+
+    pub fn insert_fixed(&mut self, text: String, recording: Arc<Recording>) {
+        self.fixed.insert(text, recording);
+    }
+
+    /// Keeps `recording` if a call other than `call_id` has used `text` before.
+    pub fn insert_if_shared(&mut self, text: String, recording: Arc<Recording>, call_id: CallId) {
         if self.first_calls.len() == MAX_HASH_COUNT {
             self.first_calls.clear();
         }
-        let hash = self.clauses.hasher().hash_one(text);
-        match *self.first_calls.entry(hash).or_insert(call_id) == call_id {
-            true => Lookup::Private,
-            false => Lookup::Shared,
+        let hash = self.shared.hasher().hash_one(&text);
+        if *self.first_calls.entry(hash).or_insert(call_id) != call_id {
+            if self.shared.len() == MAX_SHARED_COUNT {
+                self.shared.clear();
+            }
+            self.shared.insert(text, recording);
         }
-    }
-
-    pub fn insert_clause(&mut self, text: &str, chunks: Vec<AudioChunk>) {
-        if self.clauses.len() == MAX_CLAUSE_COUNT {
-            self.clauses.clear();
-        }
-        self.clauses.insert(text.to_owned(), chunks);
     }
 }
 
@@ -55,16 +51,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn clause_is_kept_only_once_a_second_call_uses_it() {
+    fn free_text_is_kept_only_once_a_second_call_uses_it() {
         let [first, second] = ["1", "2"].map(|digit| digit.repeat(32).parse().unwrap());
-        let mut cache = ClauseCache::default();
-        let lookups = [first, first, second].map(|call_id| cache.look_up_clause("Hello.", call_id));
-        assert_eq!(lookups, [Lookup::Private, Lookup::Private, Lookup::Shared]);
-        cache.insert_clause("Hello.", Vec::new());
-        assert_eq!(
-            cache.look_up_clause("Hello.", first),
-            Lookup::Hit(Vec::new())
-        );
-        assert_eq!(cache.look_up_clause("Hello?", second), Lookup::Private);
+        let mut cache = RecordingCache::default();
+        let hits = [first, first, second].map(|call_id| {
+            cache.insert_if_shared("Hello.".into(), Arc::default(), call_id);
+            cache.get_recording("Hello.").is_some()
+        });
+        assert_eq!(hits, [false, false, true]);
+        assert_eq!(cache.get_recording("Hello?"), None);
     }
 }

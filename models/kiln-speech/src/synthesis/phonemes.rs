@@ -54,6 +54,8 @@ impl Phonemizer {
         match lowercase.as_str() {
             "no" => return Ok("nˈoʊ".into()),
             "not" => return Ok("nˈɑt".into()),
+            // With one stress, the voice slurs three in eight amounts.
+            "thousand" => return Ok("θˈaʊzˈənd".into()),
             _ if !token.contains(char::is_lowercase) => {
                 return Ok(self.0.phonemize_with_prosody(token)?.0.concat());
             }

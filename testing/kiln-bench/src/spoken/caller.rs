@@ -1,6 +1,7 @@
 //! Chooses a spoken caller's next turn.
 
-use kiln_claims::caller::{Answer, CallerFacts};
+use anyhow::{Context, Result};
+use kiln_claims::caller::{Answer, CallerFacts, HeardReply};
 use kiln_claims::{PayoutStatement, Question, classify_reply};
 
 use super::Speech;
@@ -51,17 +52,49 @@ pub(super) struct Dialogue {
     last_turn: TurnKind,
     has_claim: bool,
     is_settled: bool,
+    /// The agent has offered the keypad for a number.
+    types_numbers: bool,
 }
 
 impl Dialogue {
     /// Returns the answer to `text`, which is all that the agent has said since the last turn.
-    pub fn choose_turn(&mut self, caller: &Caller, text: &str) -> Option<TurnKind> {
+    pub fn choose_turn(
+        &mut self,
+        caller: &mut Caller,
+        text: &str,
+    ) -> Result<Option<(TurnKind, Speech)>> {
         let reply = classify_reply(text);
+        let offers_answer_keys = ["1 for yes", "press 1"]
+            .iter()
+            .any(|hint| text.contains(hint));
+        self.types_numbers |= text.contains("keypad") && !offers_answer_keys;
+        let Some(kind) = self.choose_kind(caller, text, &reply) else {
+            return Ok(None);
+        };
+        let keys = match kind {
+            TurnKind::Number | TurnKind::Correction if self.types_numbers => {
+                Some(caller.policy_number.clone())
+            }
+            TurnKind::Answer if caller.refuses => offers_answer_keys.then(|| "2".into()),
+            TurnKind::Answer if reply.question == Some(Question::Amount) => {
+                reply.offer_amount.map(|amount| amount.to_string())
+            }
+            TurnKind::Confirmation | TurnKind::Answer => offers_answer_keys.then(|| "1".into()),
+            TurnKind::Denial => offers_answer_keys.then(|| "2".into()),
+            _ => None,
+        };
+        let speech = (keys.map(Speech::from_keys))
+            .or_else(|| caller.take_speech(kind))
+            .with_context(|| format!("the caller has no {kind:?} turn"))?;
+        Ok(Some((kind, speech)))
+    }
+
+    fn choose_kind(&mut self, caller: &Caller, text: &str, reply: &HeardReply) -> Option<TurnKind> {
         self.is_settled |= reply.payout == Some(PayoutStatement::Paid)
             || (caller.refuses && self.last_turn == TurnKind::Answer);
         self.has_claim |= reply.has_disclosure;
         let facts = CallerFacts::new(&caller.policy_number);
-        self.last_turn = match (reply.question, facts.answer_question(&reply)) {
+        self.last_turn = match (reply.question, facts.answer_question(reply)) {
             (None, _) if !text.ends_with('?') => return None,
             (_, Some(Answer::PolicyCorrection(_))) => TurnKind::Correction,
             (Some(Question::PolicyNumber), _) if text.contains("So far I have") => {
@@ -84,7 +117,7 @@ impl Dialogue {
 }
 
 impl Caller {
-    pub(super) fn take_speech(&mut self, kind: TurnKind) -> Option<Speech> {
+    fn take_speech(&mut self, kind: TurnKind) -> Option<Speech> {
         let index = self.turns.iter().position(|(other, _)| *other == kind)?;
         self.turns[index..].rotate_left(1);
         Some(self.turns.last()?.1.clone())

@@ -7,6 +7,9 @@ use kiln_audio::{FRAME_BYTES, SAMPLE_RATE_HZ};
 pub const SPEECH_AMPLITUDE: f32 = 1_642.0;
 /// Frames at either end that are 35 dB below the loudest are not speech.
 const TRIM_RATIO: f32 = 0.018;
+/// A key is held for 100 ms, every 400 ms.
+const KEY_SAMPLES: usize = 5 * FRAME_BYTES;
+const KEY_INTERVAL_SAMPLES: usize = 20 * FRAME_BYTES;
 
 /// Linear samples that start and end with speech.
 #[derive(Clone, Debug, Default)]
@@ -14,6 +17,8 @@ pub struct Speech {
     /// The words.
     pub text: String,
     pub(super) samples: Vec<f32>,
+    /// `text` is typed, and `samples` is the silence meanwhile.
+    pub(super) is_keypad: bool,
 }
 
 fn measure_amplitude(samples: &[f32]) -> f32 {
@@ -43,13 +48,29 @@ impl Speech {
             .iter()
             .rposition(|amplitude| *amplitude > threshold)
             .map_or(0, |index| index + 1);
+        let samples = normalize_audio(&audio[start * FRAME_BYTES..end * FRAME_BYTES], 1.0);
+        // Digital silence, which is a pause, must not raise the level of the words.
+        let sound = Vec::from_iter(samples.iter().copied().filter(|sample| *sample != 0.0));
+        let gain = SPEECH_AMPLITUDE / measure_amplitude(&sound);
         Self {
             text: text.to_owned(),
-            samples: normalize_audio(
-                &audio[start * FRAME_BYTES..end * FRAME_BYTES],
-                SPEECH_AMPLITUDE,
-            ),
+            samples: Vec::from_iter(samples.iter().map(|sample| sample * gain)),
+            is_keypad: false,
         }
+    }
+
+    pub(super) fn from_keys(keys: String) -> Self {
+        Self {
+            samples: vec![0.0; (keys.len() - 1) * KEY_INTERVAL_SAMPLES + KEY_SAMPLES],
+            text: keys,
+            is_keypad: true,
+        }
+    }
+
+    /// Returns the key whose press starts at the sample `index`.
+    pub(super) fn find_key(&self, index: usize) -> Option<u8> {
+        let key = self.text.as_bytes().get(index / KEY_INTERVAL_SAMPLES)?;
+        (self.is_keypad && index.is_multiple_of(KEY_INTERVAL_SAMPLES)).then_some(*key)
     }
 
     /// Appends `next`, after a pause of `pause_ms` unless it is the first speech.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use kiln_bench::script::LiveTranscript;
-use kiln_bench::spoken::{Caller, Speech, TurnKind, play_spoken_call};
+use kiln_bench::spoken::{Caller, Speech, TurnKind, play_cluster_call};
 use kiln_bench::target::{TransportKind, open_log_reader};
 use kiln_cluster::{LocalCluster, LocalOptions, ModelKind};
 use kiln_speech::{ModelStore, Synthesizer, Voice};
@@ -33,7 +33,7 @@ pub(super) fn run(options: &CallOptions) -> Result<ExitCode> {
     options.record.as_deref().map(check_writable).transpose()?;
     let store = ModelStore::new(None)?;
     store.fetch_cluster_models()?;
-    let voice = Synthesizer::load(&store, Voice::CALLERS[0])?;
+    let voice = Synthesizer::load(&store, Voice::CALLER, &[])?;
     let mut caller = Caller {
         caller_number: "+15550100142".into(),
         policy_number: "4821930775".into(),
@@ -57,13 +57,13 @@ pub(super) fn run(options: &CallOptions) -> Result<ExitCode> {
     );
 
     let mut transcript = LiveTranscript::new("Kiara", Some(open_log_reader(cluster)?));
-    let call = play_spoken_call(cluster, options.transport, caller, &mut transcript);
+    let call = play_cluster_call(cluster, options.transport, caller, &mut transcript);
     transcript.finish();
-    let call = call?;
+    let (call, ledger) = call?;
     if let Some(path) = &options.record {
         kiln_audio::wav::write_wav(path, &call.channels.each_ref().map(Vec::as_slice))?;
     }
-    Ok(match super::print_payments(&call.ledger) {
+    Ok(match super::print_payments(&ledger) {
         1 => ExitCode::SUCCESS,
         _ => ExitCode::FAILURE,
     })
