@@ -9,6 +9,7 @@ mod dialogue;
 pub mod interpreter;
 mod language;
 mod limiter;
+mod model_interpreter;
 mod questions;
 pub mod server;
 mod stand_in;
@@ -22,5 +23,6 @@ pub use caller::{
 pub use client::{ClaimsClient, ClientError};
 pub use definition::{Definition, DialogueSettings};
 pub use dialogue::{ClaimsAgent, KinrossAgent};
+pub use model_interpreter::ModelClaimsAgent;
 pub use stand_in::StandIn;
 pub use tools::{ToolSettings, build_toolbox};

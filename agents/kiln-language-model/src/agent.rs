@@ -96,7 +96,7 @@ impl LanguageModelAgent {
         let replies = Replies::new(&settings, &prompts);
         Ok(Self {
             prompts,
-            endpoints: ChatEndpoints::new(&settings)?,
+            endpoints: ChatEndpoints::new(settings.list_endpoints())?,
             tool_declarations: settings
                 .tools
                 .iter()

@@ -10,8 +10,8 @@ use kiln_endpoint::{Capacity, Client, Endpoint, Endpoints, Failure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
+use crate::read_secret;
 use crate::settings::EndpointSettings;
-use crate::{Settings, read_secret};
 
 const DEFAULT_TIMEOUT_MS: u32 = 10_000;
 /// Bounds the memory of a response that never ends.
@@ -116,9 +116,9 @@ pub(crate) struct ChatEndpoints {
 }
 
 impl ChatEndpoints {
-    pub fn new(settings: &Settings) -> Result<Self> {
+    pub fn new(all_settings: Vec<(String, EndpointSettings)>) -> Result<Self> {
         let mut endpoints = Vec::new();
-        for (name, settings) in settings.list_endpoints() {
+        for (name, settings) in all_settings {
             endpoints.push(Endpoint {
                 name,
                 max_concurrency: settings.max_concurrency,

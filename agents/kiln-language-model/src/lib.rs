@@ -6,6 +6,7 @@
 
 mod agent;
 mod chat;
+mod completer;
 mod http_tool;
 mod replies;
 mod response_body;
@@ -13,8 +14,9 @@ mod settings;
 mod tool_call;
 
 pub use agent::LanguageModelAgent;
+pub use completer::TextCompleter;
 pub use http_tool::build_toolbox;
-pub use settings::Settings;
+pub use settings::{EndpointSettings, Settings};
 
 /// Reads the secret in the environment variable `name`, if there is a name.
 fn read_secret(name: Option<&str>) -> anyhow::Result<Option<String>> {

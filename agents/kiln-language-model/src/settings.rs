@@ -43,14 +43,14 @@ pub struct Settings {
 /// One server. A fallback inherits no key, because it may belong to another provider.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct EndpointSettings {
-    pub url: String,
-    pub model: String,
-    pub api_key_env: Option<String>,
-    pub max_concurrency: Option<NonZeroU32>,
-    pub timeout_ms: Option<NonZeroU32>,
+pub struct EndpointSettings {
+    pub(crate) url: String,
+    pub(crate) model: String,
+    pub(crate) api_key_env: Option<String>,
+    pub(crate) max_concurrency: Option<NonZeroU32>,
+    pub(crate) timeout_ms: Option<NonZeroU32>,
     #[serde(default)]
-    pub options: Map<String, Value>,
+    pub(crate) options: Map<String, Value>,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -277,6 +277,6 @@ fn is_valid_template(template: &str, is_valid_path: impl Fn(&str) -> bool) -> bo
         .is_some()
 }
 
-fn is_http_url(url: &str) -> bool {
+pub(crate) fn is_http_url(url: &str) -> bool {
     reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
 }

@@ -17,6 +17,22 @@ pub struct ToolBackend {
     pub max_in_flight: ConcurrencyLimit,
 }
 
+/// An agent as the cluster file configures it.
+pub(crate) struct LoadedAgent {
+    pub agent: AnyAgent,
+    /// The slots at `[claims.interpreter]`, which the workers divide. They limit no step, because the grammar replaces the model.
+    pub interpreter_capacity: Option<kiln_endpoint::Capacity>,
+}
+
+impl From<AnyAgent> for LoadedAgent {
+    fn from(agent: AnyAgent) -> Self {
+        Self {
+            agent,
+            interpreter_capacity: None,
+        }
+    }
+}
+
 type ToolboxBuilder<'a> = dyn Fn(Option<ToolBackend>, &toml::Table) -> Result<Toolbox> + 'a;
 
 /// An agent and its tools. [`Self::run`] makes it the whole `kiln` command.
@@ -62,10 +78,10 @@ impl<'a> Application<'a> {
     }
 
     /// Returns the agent that serves as `[agent.NAME]` of `config`.
-    pub(crate) fn load_agent(&self, config: &ClusterConfig, name: &str) -> Result<AnyAgent> {
+    pub(crate) fn load_agent(&self, config: &ClusterConfig, name: &str) -> Result<LoadedAgent> {
         match self.has_claims_settings {
             true => crate::claims_agent::load_claims_agent(config, name),
-            false => Ok(self.agent.clone()),
+            false => Ok(self.agent.clone().into()),
         }
     }
 

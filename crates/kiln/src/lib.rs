@@ -158,8 +158,8 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
         }
         Command::Controller(arguments) => {
             let context = arguments.load_context("controller", None)?;
-            let agent = application.load_agent(&context.config, kiln_protocol::DEFAULT_AGENT)?;
-            nodes::controller::run(&context, agent.get_prompts().clone())
+            let loaded = application.load_agent(&context.config, kiln_protocol::DEFAULT_AGENT)?;
+            nodes::controller::run(&context, loaded.agent.get_prompts().clone())
         }
         Command::Log(arguments) => nodes::log::run(&arguments.load_context("log", None)?),
         Command::Worker(arguments) => nodes::worker::run(&arguments, &application),

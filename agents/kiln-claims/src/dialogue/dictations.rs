@@ -14,7 +14,7 @@ const BEAM_WIDTH: usize = 48;
 const DIGITS: [char; 10] = ['0', '1', '2', '3', '4', '5', '6', '7', '8', '9'];
 
 /// The dictations, of any length, since a policy number was last accepted.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Dictations {
     heard: Vec<String>,
     rejected: Vec<String>,

@@ -46,9 +46,14 @@ impl Step<'_> {
     }
 
     pub(super) fn interpret_turn(&self, utterance: &Utterance) -> Vec<Intent> {
+        self.interpreter
+            .interpret_turn(&self.build_context(), utterance)
+    }
+
+    pub(super) fn build_context(&self) -> Context<'_> {
         let (state, topic) = (&*self.state, self.get_topic());
         let submitted = Some(&*state.submitted_description).filter(|text| !text.is_empty());
-        let context = Context {
+        Context {
             topic,
             claims: Vec::from_iter(state.claims.iter().map(|known| &*known.claim.description)),
             claim_index: state.claim_index,
@@ -56,8 +61,7 @@ impl Step<'_> {
                 && topic == Topic::Other
                 && state.claims.iter().any(KnownClaim::is_cancellable),
             losses: Vec::from_iter(submitted.into_iter().chain(state.iter_losses())),
-        };
-        self.interpreter.interpret_turn(&context, utterance)
+        }
     }
 
     /// Queues what `intents` ask for. `text` is the turn without its card numbers.
@@ -104,12 +108,14 @@ impl Step<'_> {
         }
     }
 
-    /// Repeats the greeting's advice if the turn has an unknown word (a request may have one), unless it is only about property.
+    /// Repeats the greeting's advice if the turn has an unknown word (a request may have one), unless
+    /// it mentions no person and is about property or answers one of the insurer's questions.
     fn add_safety_advice(&mut self, intents: &[Intent], utterance: &Utterance) {
         let has_request = (intents.iter()).any(|intent| !matches!(intent, Intent::Loss(_)));
         if utterance.count_unmatched_words(&[Rule::SafeWord])
             > usize::from(has_request) + self.output.answer_word_count
-            && (utterance.matches(Rule::Person) || !utterance.matches(Rule::LossSubject))
+            && (utterance.matches(Rule::Person)
+                || (self.state.phase != Phase::Question && !utterance.matches(Rule::LossSubject)))
             && !intents.contains(&Intent::Emergency)
         {
             self.add_notice(Notice::Text(Text::SafetyAdvice));

@@ -23,7 +23,7 @@ const MAX_REQUEST_WORDS: usize = 3;
 /// The progress of the questions about one claim or report.
 ///
 /// It names a question by its digest, so a worker whose question differs reads no answer to it.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Questionnaire {
     /// `None` for a report.
@@ -43,7 +43,7 @@ pub(super) struct Questionnaire {
     pub response: String,
 }
 
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 struct OpenQuestion {
     digest: u32,
     is_heard: bool,
@@ -164,11 +164,10 @@ impl<'a> Step<'a> {
             };
             self.record_answer(question, answer);
             if question.kind == Kind::Text && !utterance.matches(Rule::FurtherClaim) {
-                intents.retain(|intent| !matches!(intent, Intent::Loss(_)));
+                intents.retain(|intent| !matches!(intent, Intent::Loss(_) | Intent::Goodbye));
             }
         }
-        intents
-            .retain(|intent| !matches!(intent, Intent::Goodbye | Intent::Wait | Intent::Question));
+        intents.retain(|intent| !matches!(intent, Intent::Wait | Intent::Question));
         true
     }
 

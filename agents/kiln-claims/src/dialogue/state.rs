@@ -15,7 +15,7 @@ const MAX_REQUEST_COUNT: usize = 12;
 const MAX_DESCRIPTION_BYTES: usize = 240;
 
 /// The dialogue state.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct State {
     pub(super) phase: Phase,
@@ -75,7 +75,7 @@ pub struct State {
     pub(super) language: String,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Transfer {
     /// Starts the summary for the desk.
     pub reason: String,
@@ -318,7 +318,7 @@ impl KnownClaim {
 }
 
 /// The counters behind [`super::limits`].
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Counts {
     /// Consecutive turns that the agent could not use.

@@ -7,7 +7,7 @@ use super::confirmation::Answer;
 use super::limits::{MAX_CODE_ATTEMPT_COUNT, MAX_UNCLEAR_ANSWER_COUNT};
 use super::notes::append_text;
 use super::state::{Confirmation, Interruption, KnownClaim, Notice, Payout, Phase, Request};
-use crate::interpreter::Intent;
+use crate::interpreter::{GrammarInterpreter, Intent, Interpreter};
 use crate::language::{Rule, Text, Utterance};
 
 /// A turn that begins after at most this many words of a reply continues the previous turn.
@@ -129,7 +129,8 @@ impl Step<'_> {
         answer: Answer,
         utterance: &Utterance,
     ) {
-        let intents = self.interpret_turn(utterance);
+        // The grammar has matched every word of the turn.
+        let intents = GrammarInterpreter.interpret_turn(&self.build_context(), utterance);
         self.close_last_answer();
         self.state.counts.unclear_answer = 0;
         self.state.phase = Phase::Idle;
@@ -201,7 +202,8 @@ impl Step<'_> {
         }
         self.state
             .remove_requests(|request| *request == Request::HangUp);
-        if intents.contains(&Intent::Goodbye) && !utterance.matches(Rule::LeadingYes) {
+        if intents.contains(&Intent::Goodbye) && !is_answer && !utterance.matches(Rule::LeadingYes)
+        {
             self.drop_requests();
         }
         self.apply_intents(&intents, utterance, text);

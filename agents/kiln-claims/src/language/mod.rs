@@ -48,7 +48,7 @@ define_keys! {
     Status Timing Cover Payout Refusal OfferRefusal ApprovalMention Dispute OfferDispute BankChange OtherHolder ClaimWithdrawal
     OtherPolicy OtherService NoteRequest Question Transfer TransferRefusal Goodbye Repeat Wait
     Identity Recording Emergency SafeWord LossSubject Person LastDigits ClaimNumberRequest LanguageRequest
-    AnswerYes AnswerNo StatementYes StatementNo NoAnswer AnswerPadding ValueQualifier AnswerCorrection AnswerRevision AnswerDenial
+    AnswerYes AnswerNo StatementYes StatementNo NoAnswer AnswerPadding SameDay ValueQualifier AnswerCorrection AnswerRevision AnswerDenial
 }
 
 define_keys! {

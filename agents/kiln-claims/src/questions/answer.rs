@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
+use jiff::ToSpan;
 use jiff::civil::Date;
-use kiln_agent::spoken::{Currency, Match, find_amounts, find_dates, find_numbers, split_words};
+use kiln_agent::spoken::{
+    Currency, Match, find_amounts, find_dates, find_days, find_numbers, split_words,
+};
 use serde_json::Value;
 
 use super::{Kind, Question};
@@ -57,22 +60,11 @@ impl Question {
                 Some(Answer::new(value, range))
             }
             Kind::Date | Kind::FutureDate => {
-                let dates =
-                    utterance
-                        .find_values(find_dates)
-                        .into_iter()
-                        .map(|Match { value, range }| {
-                            let value = match self.kind {
-                                Kind::Date => value
-                                    .resolve_in_past(context.today)
-                                    .filter(|date| *date <= context.today),
-                                _ => value
-                                    .resolve_in_future(context.today)
-                                    .filter(|date| *date >= context.today),
-                            };
-                            Match { value, range }
-                        });
-                let Match { value, range } = select_value(utterance, dates.collect())?;
+                let direction = if self.kind == Kind::Date { -1 } else { 1 };
+                let Match { value, range } = select_value(
+                    utterance,
+                    find_calendar_dates(utterance, context, direction),
+                )?;
                 Some(Answer {
                     echo: Some(render_date(language, value?)),
                     ..Answer::new(value?.to_string(), range)
@@ -156,7 +148,7 @@ fn select_value<T: PartialEq>(
         pair[0].value != pair[1].value
             && !utterance.matches_in(
                 Rule::CorrectionMarker,
-                pair[0].range.end..pair[1].range.start,
+                pair[0].range.end.min(pair[1].range.start)..pair[1].range.start,
             )
     });
     let last = values.pop()?;
@@ -173,6 +165,59 @@ fn select_value<T: PartialEq>(
                 .any(|distance| distance <= MAX_QUALIFIER_DISTANCE)
         });
     (!is_ambiguous && !is_qualified && utterance.count_unknown_words() == 0).then_some(last)
+}
+
+/// Finds dates from today in `direction`, which is -1 or 1. One on the other side of today is `None`.
+fn find_calendar_dates(
+    utterance: &Utterance,
+    context: &AnswerContext,
+    direction: i32,
+) -> Vec<Match<Option<Date>>> {
+    let (today, word_count) = (context.today, utterance.words.len());
+    let mut dates = Vec::from_iter(utterance.find_values(find_dates).into_iter().map(
+        |Match { value, range }| {
+            let value = if direction < 0 {
+                value.resolve_in_past(today)
+            } else {
+                value.resolve_in_future(today)
+            };
+            Match { value, range }
+        },
+    ));
+    // "The second floor" is no day.
+    let is_padding = utterance.mark_matches(&[Rule::AnswerPadding]);
+    let days = utterance
+        .find_values(find_days)
+        .into_iter()
+        .filter(|day| is_padding.get(day.range.end) != Some(&false));
+    dates.extend(days.map(|Match { value: day, range }| {
+        let value = today
+            .series(direction.days())
+            .take(62)
+            .find(|date| date.day() == day);
+        Match { value, range }
+    }));
+    if context.is_typed {
+        let digits = utterance.words.concat();
+        let value = Date::strptime("%d%m%Y", &digits)
+            .ok()
+            .filter(|_| digits.len() == 8);
+        dates.push(Match {
+            value,
+            range: 0..word_count,
+        });
+    } else if dates.is_empty() {
+        dates.extend(utterance.iter_matches(Rule::SameDay).map(|range| Match {
+            value: Some(today),
+            range,
+        }));
+    }
+    for date in &mut dates {
+        date.value
+            .take_if(|date| (*date).cmp(&today) as i32 == -direction);
+    }
+    dates.sort_by_key(|date| date.range.start);
+    dates
 }
 
 /// Finds amounts in pence or cents. One in another currency than the claim's is `None`.

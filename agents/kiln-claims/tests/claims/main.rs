@@ -8,6 +8,7 @@ mod intents;
 mod languages;
 mod late_results;
 mod limits;
+mod model_interpreter;
 mod outage;
 mod payout;
 mod questions;

@@ -70,6 +70,28 @@ pub fn find_dates(words: &[String]) -> Vec<Match<SpokenDate>> {
     })
 }
 
+/// Finds days of a month that have an article and no month, such as "the 5th" and "the twenty-first".
+pub fn find_days(words: &[String]) -> Vec<Match<i8>> {
+    let dates = find_dates(words);
+    find_matches(words, |words, start| {
+        let (day, end) = parse_day(words, start + 1).filter(|_| get_word(words, start) == "the")?;
+        let is_ordinal =
+            parse_number(words, start + 1).is_none_or(|(_, number_end)| number_end < end);
+        let has_month = dates.iter().any(|date| date.range.contains(&(start + 1)));
+        (is_ordinal && !has_month && (1..=31).contains(&day)).then_some((day as i8, end))
+    })
+}
+
+/// Accepts the first three letters too.
+fn parse_month(word: &str) -> Option<u64> {
+    let is_name =
+        |name: &str| name == word || name[..3] == *word || (word == "sept" && name == "september");
+    MONTH_NAMES
+        .split(' ')
+        .position(is_name)
+        .map(|index| index as u64 + 1)
+}
+
 /// Returns the position of `word` in `names`, counting from 1.
 fn find_position(names: &str, word: &str) -> Option<u64> {
     names
@@ -125,18 +147,20 @@ fn parse_calendar_date(words: &[String], start: usize) -> Option<(SpokenDate, us
             _ => return None,
         }
     } else {
-        let (month, day, end) = match find_position(MONTH_NAMES, first_word) {
-            Some(month) => {
+        let first_words = [0, 1, 2, 3].map(|offset| get_word(words, start + offset));
+        let (month, day, end) = match (parse_month(first_word), first_words) {
+            (_, ["christmas", "eve", ..]) => (12, 24, start + 2),
+            (_, ["christmas", "day", ..]) => (12, 25, start + 2),
+            (_, ["boxing", "day", ..]) => (12, 26, start + 2),
+            (_, ["new", "year", "'s", "eve"]) => (12, 31, start + 4),
+            (_, ["new", "year", "'s", "day"]) => (1, 1, start + 4),
+            (Some(month), _) => {
                 parse_day(words, skip_word(start + 1, "the")).map(|(day, end)| (month, day, end))?
             }
-            None => {
+            (None, _) => {
                 let (day, end) = parse_day(words, start)?;
                 let index = skip_word(end, "of");
-                (
-                    find_position(MONTH_NAMES, get_word(words, index))?,
-                    day,
-                    index + 1,
-                )
+                (parse_month(get_word(words, index))?, day, index + 1)
             }
         };
         match parse_year(words, end) {
@@ -200,6 +224,8 @@ mod tests {
             ),
             ("June 5 two thousand and six", "2006-06-05"),
             ("the ninth of June twenty oh six", "2006-06-09"),
+            ("the 8th of Jan", "2027-01-08"),
+            ("New Year's Eve", "2026-12-31"),
             ("29 February", "2024-02-29"),
             ("3/4/26", "2026-04-03"),
             ("the day before yesterday", "2027-01-06"),
@@ -219,6 +245,13 @@ mod tests {
         assert_eq!(
             date.resolve_in_future(today).unwrap().to_string(),
             "2028-01-03"
+        );
+        assert_eq!(
+            list_values(
+                find_days,
+                "the 5th, the twenty-first, the two, the third of May"
+            ),
+            [5, 21]
         );
         assert_eq!(
             list_values(find_dates, "I may need a second, not 31 April"),

@@ -84,6 +84,8 @@ pub struct ClaimsEndpoint {
     pub language: Table,
     /// The zone in which callers say "yesterday".
     pub time_zone: Option<String>,
+    /// The endpoint of a language model that interprets the caller's turns.
+    pub interpreter: Option<Table>,
 }
 
 impl ClaimsEndpoint {

@@ -72,7 +72,7 @@ impl AgentArguments {
         if let Some(config) = &config {
             agents::ensure_agent_exists(config, &name)?;
             application = agents::load_language_model(config, &name)?.unwrap_or(application);
-            agent = application.load_agent(config, &name)?;
+            agent = application.load_agent(config, &name)?.agent;
         }
         let has_stand_in = application.build_test_system.is_some();
         ensure!(

@@ -14,6 +14,7 @@ use kiln_worker::{AgentModel, ToolModel};
 
 use super::NodeContext;
 use super::worker::build_tool_backend;
+use crate::application::LoadedAgent;
 use crate::commands::ConfigArgument;
 use crate::{Application, ToolBackend};
 
@@ -143,13 +144,22 @@ fn spawn_worker(
     let toolbox = (stage == Stage::Tool)
         .then(|| build_toolbox(config, name, application))
         .transpose()?;
-    let agent = application.load_agent(config, name)?;
+    let LoadedAgent {
+        agent,
+        interpreter_capacity,
+    } = application.load_agent(config, name)?;
     let settings = kiln_worker::Settings {
         agent: Some(agent.build_description(name)),
         ..Default::default()
     };
     let capacity = application.capacity.clone();
-    let node = start_shared_node(parent, stage, Some(name), &settings, capacity.clone())?;
+    let node = start_shared_node(
+        parent,
+        stage,
+        Some(name),
+        &settings,
+        capacity.clone().or(interpreter_capacity),
+    )?;
     let handle = node.handle();
     Ok(std::thread::spawn(move || match toolbox {
         Some(toolbox) => kiln_worker::run(settings, node, ToolModel::new(toolbox, handle)?),

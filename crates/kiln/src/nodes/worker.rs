@@ -15,6 +15,7 @@ use kiln_protocol::node::Stage;
 use kiln_worker::{AgentModel, Model, Settings, Subset, ToolModel};
 
 use super::{NodeArguments, NodeContext, agents, speech, speech_servers};
+use crate::application::LoadedAgent;
 use crate::{Application, ToolBackend};
 
 const SLOT_REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -126,9 +127,12 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
     let context = arguments.node.load_context("worker", Some(stage))?;
     let config = &context.config;
     let has_agent = matches!(stage, Stage::Reasoning | Stage::Tool);
-    let agent = match has_agent {
+    let LoadedAgent {
+        agent,
+        interpreter_capacity,
+    } = match has_agent {
         true => application.load_agent(config, DEFAULT_AGENT)?,
-        false => application.agent.clone(),
+        false => application.agent.clone().into(),
     };
     let settings = Settings {
         agent: has_agent.then(|| agent.build_description(DEFAULT_AGENT)),
@@ -142,8 +146,13 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
             report_readiness(&context)?;
             return agents::join_workers(threads);
         } else if has_speech_models {
-            let agent = application.load_agent(config, DEFAULT_AGENT)?;
-            speech::run_worker(&context, stage, settings, &agent.get_prompts().templates)?;
+            let loaded = application.load_agent(config, DEFAULT_AGENT)?;
+            speech::run_worker(
+                &context,
+                stage,
+                settings,
+                &loaded.agent.get_prompts().templates,
+            )?;
             return agents::join_workers(threads);
         }
     }
@@ -156,7 +165,10 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
     let limit = backend
         .as_ref()
         .map(|backend| backend.max_in_flight.clone());
-    let node = start_worker_node(&context, &settings, limit)?;
+    let node = match interpreter_capacity.filter(|_| stage == Stage::Reasoning) {
+        None => start_worker_node(&context, &settings, limit)?,
+        capacity => agents::start_shared_node(&context, stage, None, &settings, capacity)?,
+    };
     threads.extend(agents::spawn_language_model_workers(&context, stage)?);
     if let Some(backend) = backend {
         if config.hosts_path.is_some() && !config.settings.pools.is_empty() {
