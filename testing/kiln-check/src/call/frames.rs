@@ -220,7 +220,10 @@ impl CallCheck<'_> {
                 );
                 self.report_violation(FramesLost, explanation);
             }
-            let is_flagged = self.is_flagged_by_other_gateway(&frames, &positions, &log_indexes);
+            let is_flagged = {
+                let witness = (frames.end as u32, positions.end - 1);
+                self.is_flagged_by_other_gateway(witness, &frames, &positions, &log_indexes)
+            };
             let gap_kind = if has_leg_gap || is_flagged {
                 GapKind::Gateway
             } else if !logged.flags_as_lost(&positions, frames.len()) {
@@ -248,7 +251,14 @@ impl CallCheck<'_> {
         );
         self.check_missing_frames(close_end_frame..sent.len(), GapKind::Gateway, &log_indexes);
         // A call that its gateway's failure ended has no next leg, or one without audio.
-        let gap_kind = if self.has_lost_last_leg() || self.has_leg_gap(last_hole.1.clone()) {
+        let has_leg_gap = self.has_lost_last_leg() || self.has_leg_gap(last_hole.1.clone());
+        // No frame ends the last hole, so the gateway of the last logged frame flags it at the hang-up.
+        let is_flagged = next_index > 0 && {
+            let witness = (next_frame as u32 - 1, next_index - 1);
+            let frames = next_frame..end_frame;
+            self.is_flagged_by_other_gateway(witness, &frames, &last_hole.1, &log_indexes)
+        };
+        let gap_kind = if has_leg_gap || is_flagged {
             GapKind::Gateway
         } else if logged.has_loss(&last_hole.1) && !logged.has_client_loss(&last_hole.1) {
             GapKind::LostInNetwork
@@ -267,18 +277,18 @@ impl CallCheck<'_> {
         }
     }
 
-    /// Returns whether the gateway that ends the hole at `positions` got none of its missing
-    /// `frames`, and flagged them all as lost. Its leg continues, so no new leg can mark the gap.
+    /// Returns whether the gateway that logged the witness got none of the missing `frames` of the hole
+    /// at `positions`, and flagged them all as lost. Its leg continues, so no new leg can mark the gap.
     fn is_flagged_by_other_gateway(
         &self,
+        (witness_frame, witness_index): (u32, u32),
         frames: &Range<usize>,
         positions: &Range<u32>,
         log_indexes: &LogIndexes,
     ) -> bool {
         let observation = self.observation;
-        let [main_gateway, copy_gateway] = observation.find_gateways(frames.end as u32);
-        let gateway =
-            (copy_gateway.filter(|_| self.is_from_copy(positions.end - 1))).or(main_gateway);
+        let [main_gateway, copy_gateway] = observation.find_gateways(witness_frame);
+        let gateway = (copy_gateway.filter(|_| self.is_from_copy(witness_index))).or(main_gateway);
         let missing_frames: Vec<_> = observation
             .iter_delivered(frames.start as u32..frames.end as u32)
             .filter(|frame| !log_indexes.late_frames.contains_key(frame))

@@ -904,6 +904,30 @@ fn loss_flags_are_a_gateway_gap_only_if_another_gateway_sets_them_all() {
 }
 
 #[test]
+fn loss_flags_at_the_end_of_a_call_are_a_gateway_gap_only_if_another_gateway_sets_them_all() {
+    for (killed_gateway, lost_count, expected) in [
+        (1, 20, None),
+        (1, 19, Some(FramesLost)),
+        (0, 20, Some(FramesLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.add_gateway_fault(killed_gateway, 980..1000, Kill);
+            history.gateway_change_frame = (killed_gateway == 1).then_some(980);
+            let closed = LineClosed {
+                reason: CloseReason::CallerHungUp.into(),
+            };
+            history.add_record(1000, Kind::LineClosed(closed));
+            for (index, frame) in history.logged_frames[980..].iter_mut().enumerate() {
+                frame.flags = match index < lost_count {
+                    true => CallerFrame::LOST,
+                    false => CallerFrame::SUPPRESSED,
+                };
+            }
+        });
+    }
+}
+
+#[test]
 fn unconfirmed_frames_must_be_a_logged_gap_at_a_faulty_gateway() {
     for (leg, faulty_gateway, expected) in [
         (1, 0, None),
