@@ -33,6 +33,8 @@ const CATCH_UP_SHARE: f64 = 0.75;
 const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 /// The weight of one sample in a call's cost.
 const COST_WEIGHT: f64 = 1.0 / 32.0;
+/// The same in a saturated loop, whose larger batches show how little a call can cost.
+const SATURATED_COST_WEIGHT: f64 = 1.0 / 3.0;
 
 /// A node that has announced its starvation may be silent for this much longer. Moving its calls would add to its load.
 pub const STARVED_INTERVAL: Duration = Duration::from_secs(2);
@@ -186,6 +188,8 @@ pub struct CpuBudget {
     min_thread_limit: u32,
     /// Moving averages of the run share and of the calls, while no queue stands.
     usual_load: (f64, f64),
+    /// A sample and its calls. It counts only if no queue follows, because the loop may have fallen behind in it.
+    previous_sample: Option<(LoopSample, f64)>,
     queue: Option<StandingQueue>,
     capacity: u32,
     loop_utilization: f64,
@@ -203,6 +207,7 @@ impl CpuBudget {
             min_machine_limit: MIN_NODE_LIMIT,
             min_thread_limit: MIN_NODE_LIMIT,
             usual_load: (0.0, 0.0),
+            previous_sample: None,
             queue: None,
             capacity: u32::MAX,
             loop_utilization: 0.0,
@@ -252,13 +257,20 @@ impl CpuBudget {
                 });
     }
 
-    /// Returns the CPU time that a backlogged loop gets, divided by a call's earlier cost.
+    /// Returns the capacity of a loop whose queue has stood for long enough to prove a shortage.
     fn measure_capacity(&mut self, call_count: f64, sample: LoopSample) -> Option<f64> {
         let (usual_run_share, usual_call_count) = &mut self.usual_load;
+        let previous = self.previous_sample.take();
         if sample.pass_duration < STANDING_PASS_DURATION {
             self.queue = None;
-            *usual_run_share += COST_WEIGHT * (sample.run_share - *usual_run_share);
-            *usual_call_count += COST_WEIGHT * (call_count - *usual_call_count);
+            self.previous_sample = Some((sample, call_count));
+            let (sample, call_count) = previous?;
+            let weight = match sample.is_saturated() {
+                true => SATURATED_COST_WEIGHT,
+                false => COST_WEIGHT,
+            };
+            *usual_run_share += weight * (sample.run_share - *usual_run_share);
+            *usual_call_count += weight * (call_count - *usual_call_count);
             return None;
         }
         // A loop that has been relieved of calls gets the time to catch up anew.
@@ -274,12 +286,18 @@ impl CpuBudget {
         let duration = sample.pass_duration.max(ESTIMATE_INTERVAL);
         queue.duration += duration;
         queue.run_duration += duration.mul_f64(sample.run_share);
-        let overdue_factor = (queue.duration.div_duration_f64(CATCH_UP_DURATION) - 1.0).max(0.0);
-        let cost = *usual_run_share / *usual_call_count * overdue_factor.exp2();
-        let capacity = queue.run_duration.div_duration_f64(queue.duration) / cost;
+        let duration = queue.duration;
+        let overdue_factor = (duration.div_duration_f64(CATCH_UP_DURATION) - 1.0).max(0.0);
+        let capacity = self.estimate_capacity()? / overdue_factor.exp2();
         let is_proven = overdue_factor > 0.0 || capacity < CATCH_UP_SHARE * call_count;
-        (queue.duration >= SHORTAGE_DURATION && is_proven && capacity.is_finite())
-            .then_some(capacity)
+        (duration >= SHORTAGE_DURATION && is_proven).then_some(capacity)
+    }
+
+    /// Returns the CPU time that the loop has had in its standing queue, divided by a call's earlier cost.
+    pub fn estimate_capacity(&self) -> Option<f64> {
+        let (queue, (run_share, call_count)) = (self.queue?, self.usual_load);
+        let capacity = queue.run_duration.div_duration_f64(queue.duration) * call_count / run_share;
+        capacity.is_finite().then_some(capacity)
     }
 
     /// Returns the node's [`crate::Budget::limit`].

@@ -4,6 +4,7 @@
 //! Controllers share the cluster's headroom and its admission rate in proportion to their own limits.
 
 mod agent_pools;
+mod cpu_shortage;
 mod pools;
 mod reservations;
 mod reserve;
@@ -21,6 +22,7 @@ use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::ClientReport;
 
 pub(crate) use self::agent_pools::{AgentBudget, AgentSample};
+use self::cpu_shortage::CpuShortage;
 use self::pools::PoolLimits;
 pub(crate) use self::pools::{ControllerCounts, PoolSample, PoolSamples};
 pub(crate) use self::reservations::Reservations;
@@ -110,6 +112,7 @@ pub(crate) struct Admission {
     /// Oldest first.
     pub ringing_calls: VecDeque<RingingCall>,
     cpu: CpuBudget,
+    cpu_shortage: CpuShortage,
     /// This controller's share of the calls that would fill its machine. It is too rough for a limit,
     /// but keeps a machine from filling faster than its calls' load appears.
     machine_capacity: f64,
@@ -132,6 +135,7 @@ impl Admission {
             reservations: Reservations::default(),
             ringing_calls: VecDeque::new(),
             cpu: CpuBudget::new(CPU_PLAN),
+            cpu_shortage: CpuShortage::default(),
             machine_capacity: f64::INFINITY,
             pools: PoolLimits::new(&settings),
             log_limit: u32::MAX,
@@ -209,6 +213,13 @@ impl Admission {
         .max(0.0);
         let weighted_count = call_count - delayed_share * self.reservations.new_count;
         (self.cpu).record_sample(weighted_count as usize, event_loop, machine);
+        let (call_count, estimate) = (self.reservations.count, self.cpu.estimate_capacity());
+        (self.cpu_shortage).record_sample(call_count, event_loop.pass_duration, estimate);
+    }
+
+    /// Returns whether the event loop must give up optional work, before it sheds calls.
+    pub fn is_loop_late(&self) -> bool {
+        self.cpu_shortage.is_loop_late()
     }
 
     /// Returns whether moving calls here would not help them.
@@ -270,7 +281,7 @@ impl Admission {
     pub fn find_shortage(&self) -> Option<Budget> {
         let own_load = self.get_load();
         let cpu = Budget {
-            capacity: self.cpu.get_capacity(),
+            capacity: self.cpu_shortage.get_capacity(),
             ..Budget::new(Resource::ControllerCpu, own_load.limit)
         };
         let pools = self.pools.list_budgets(self.settings.planned_utilization);

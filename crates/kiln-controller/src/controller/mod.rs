@@ -239,6 +239,10 @@ impl Controller {
         self.agents.advance_synthesis(&mut self.scheduler, now);
         self.scheduler.handle_timeout(now);
         self.context.load = self.scheduler.compute_load_hint();
+        if self.admission.is_loop_late() {
+            self.context.load.min_speculation_confidence = f32::INFINITY;
+            self.context.load.is_tts_saturated = true;
+        }
         self.deliver_log_events();
         self.deliver_stage_responses();
         let due_indexes = self.calls.take_due_indexes(now);
