@@ -19,7 +19,7 @@ pub struct WriterSettings {
     pub flush_interval_ms: u64,
     /// The limit on a call's entries that are not yet durable.
     pub max_pending_bytes: usize,
-    /// The limit on unacknowledged batches for each replica. A replica that exceeds it gets no
+    /// The limit on unacknowledged batches for each replica. A replica that exceeds it, or is silent for 2 s, gets no
     /// appends until it has answered them all, and then catches up from its peers.
     pub max_in_flight_bytes: usize,
     /// A takeover that has no quorum for this long fails.
