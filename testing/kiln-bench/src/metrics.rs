@@ -94,8 +94,10 @@ define_mergeable! {
         pub frame_ack_fault: LatencyHistogram,
         /// Longest acknowledgement time of each call that failed over in a fault window.
         pub failover: LatencyHistogram,
-        /// Time from the start of a fault to each carrier leg that replaced a failed one.
+        /// Time from the start of a fault to each new carrier leg.
         pub leg_outage: LatencyHistogram,
+        /// The same without the planned moves, whose old gateway was still sending RTP.
+        pub silent_leg_outage: LatencyHistogram,
         /// Longest dead air of the exchange in which a call changed its controller or gateway.
         pub failover_dead_air: LatencyHistogram,
         /// The same, without the silences that ended before the fault began.

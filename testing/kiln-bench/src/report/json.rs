@@ -43,6 +43,7 @@ impl Report {
             "failover_dead_air_ms": describe_latency(&callers.failover_dead_air),
             "dead_air_after_fault_ms": describe_latency(&callers.dead_air_after_fault),
             "leg_outage_ms": describe_latency(&callers.leg_outage),
+            "silent_leg_outage_ms": describe_latency(&callers.silent_leg_outage),
             "admission_ms": describe_latency(&callers.admission),
             "refusal_ms": describe_latency(&callers.refusal),
             "payouts": self.totals.payouts,

@@ -8,7 +8,7 @@ use super::measurements::Verdict;
 use super::merged::Report;
 use super::tables::write_tables;
 
-const LATENCY_ROWS: [(&str, &str); 16] = [
+const LATENCY_ROWS: [(&str, &str); 17] = [
     ("Voice-to-voice", "voice_to_voice_ms"),
     ("  of free speech", "voice_to_voice_free_speech_ms"),
     ("  in fault windows", "voice_to_voice_fault_ms"),
@@ -23,6 +23,7 @@ const LATENCY_ROWS: [(&str, &str); 16] = [
     ("  in fault windows", "frame_ack_fault_ms"),
     ("Failover", "failover_ms"),
     ("Carrier leg outage", "leg_outage_ms"),
+    ("  of a silent gateway", "silent_leg_outage_ms"),
     ("Refusal", "refusal_ms"),
     ("Generator lateness", "generator_lateness_ms"),
 ];

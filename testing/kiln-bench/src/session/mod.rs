@@ -349,6 +349,11 @@ impl<B: Behavior> Session<B> {
                 self.uplink.is_hit_by_fault |= fault_age.is_some();
                 self.note_failover(time, metrics);
             }
+            TransportEventKind::SilentLegLeft => {
+                if let Some(fault_age) = fault_age {
+                    metrics.silent_leg_outage.record(fault_age);
+                }
+            }
             TransportEventKind::LegReplaced => {
                 if let Some(fault_age) = fault_age {
                     metrics.leg_outage.record(fault_age);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use kiln_check::PacketTransit;
@@ -27,6 +28,8 @@ const EVENT_KEYS: &[u8] = b"0123456789*#";
 /// The last packet of a key press is sent three times.
 const EVENT_PACKET_COUNT: u8 = KEY_PRESS_FRAMES + 2;
 const EVENT_VOLUME: u8 = 10;
+/// A gateway sends a packet every 20 ms, and a busy host may pause it for less than this.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_PACKET_BYTES: usize = 512;
 
 struct Stream {
@@ -41,6 +44,8 @@ struct Stream {
     link: Arc<CarrierLink>,
     /// The highest sequence number received from `peer`.
     received_sequence_number: Option<u16>,
+    /// When the latest RTP packet arrived.
+    received_at: Timestamp,
     key_press: Option<KeyPress>,
     /// Where a copy of each packet goes.
     copy: Option<(SocketAddr, Arc<CarrierLink>)>,
@@ -154,6 +159,12 @@ impl MediaSockets {
             .is_some()
     }
 
+    /// Returns whether the call's gateway has stopped sending.
+    pub fn is_peer_silent(&mut self, key: CallKey, now: Timestamp) -> bool {
+        (self.streams.get_mut(key.0))
+            .is_some_and(|stream| now - stream.received_at >= SILENCE_TIMEOUT)
+    }
+
     /// Starts the call's stream or moves it to `peer`.
     pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr, link: Arc<CarrierLink>) {
         let stream = match self.take_stream(key) {
@@ -173,6 +184,7 @@ impl MediaSockets {
                 transit_meter: TransitMeter::default(),
                 link,
                 received_sequence_number: None,
+                received_at: Timestamp::ZERO,
                 key_press: None,
                 copy: None,
             },
@@ -276,6 +288,7 @@ impl MediaSockets {
         let Some(sequence_number) = packet.header.get_sequence_number() else {
             return Some(0);
         };
+        stream.received_at = packet.time;
         let step = stream
             .received_sequence_number
             .map_or(1, |previous| sequence_number.wrapping_sub(previous) as i16);

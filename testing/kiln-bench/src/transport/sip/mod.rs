@@ -363,6 +363,9 @@ impl SipTransport {
                 call.dialog.target_uri = request.get_contact()?.to_owned();
                 call.dialog.peer = source;
                 if !is_retransmission {
+                    if call.is_admitted && self.network.media.is_peer_silent(key, read_clock()) {
+                        (self.network.events).push(key, TransportEventKind::SilentLegLeft);
+                    }
                     self.network.media.set_peer(
                         key,
                         request.get_media_address()?,
