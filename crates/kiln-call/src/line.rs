@@ -37,6 +37,8 @@ pub(crate) struct Line {
     pub noises: EventRate,
     /// The log index of the last gap between sources, and a lower bound on its milliseconds.
     pub leg_gap: (u32, u32),
+    /// The frames that an earlier owner logged, and a time by which the last of them had arrived.
+    pub restored_end: Option<(u32, Timestamp)>,
 }
 
 impl Line {
@@ -53,6 +55,7 @@ impl Line {
             gaps: EventRate::new(frame_count),
             noises: EventRate::new(frame_count),
             leg_gap: (0, 0),
+            restored_end: None,
         };
         line.reset_clock(now);
         line

@@ -30,7 +30,7 @@ pub struct Settings {
     pub final_timeout_ms: u32,
     /// A `reasoning` or `tts` request without a response for this long is sent again.
     pub stage_timeout_ms: u32,
-    /// Silence before a filler while a reply or an action is late. From the third, it doubles.
+    /// Silence before a filler while a reply or an action is late. From the third, it is 1.5 times as long.
     pub filler_delay_ms: u32,
     /// Silence on both sides before the caller is prompted.
     pub reprompt_delay_ms: u32,

@@ -104,7 +104,9 @@ impl Call {
         }
         if let Kind::LegStarted(started) = kind {
             // After a takeover, `gap_ms` rests on wall clocks.
-            let observed_ms = (context.now - self.last_frame_at).as_millis() as u32;
+            let restored_end = self.line.restored_end.filter(|end| end.0 == frame_count);
+            let last_frame_at = restored_end.map_or(self.last_frame_at, |end| end.1);
+            let observed_ms = (context.now - last_frame_at).as_millis() as u32;
             self.line.leg_gap = (
                 frame_count,
                 started.gap_ms.min(observed_ms).min(MAX_GAP_PAUSE_MS),

@@ -14,7 +14,7 @@ use crate::{Context, PromptKind, Prompts};
 
 /// No filler starts this soon after a turn's wait, when the reply is about to be ready.
 const FILLER_GRACE: Duration = Duration::from_millis(600);
-/// After this many fillers for one reply, their interval doubles.
+/// After this many fillers for one reply, their interval grows by half.
 const FILLERS_BEFORE_BACKOFF: u32 = 2;
 /// Logged fillers belong to one wait if at most this many `filler_delay_ms` separate them.
 const MAX_FILLER_DELAY_COUNT: u32 = 5;
@@ -35,6 +35,8 @@ const MAX_PENDING_UTTERANCES: usize = 64;
 pub(super) struct Silence {
     /// Silence before this time does not count: the call was elsewhere, on hold or prompted.
     pub counted_from: Timestamp,
+    /// When a filler plays if the reply that a failover interrupted has not continued.
+    pub restart_filler_due: Option<Timestamp>,
     /// The wait after something that may have been an answer but yielded no words.
     missed_answer: Option<Wait>,
     /// The caller was asked to repeat late words, and still has time to.
@@ -53,6 +55,7 @@ pub(super) struct Silence {
 
 impl Silence {
     pub fn note_words(&mut self) {
+        self.restart_filler_due = None;
         self.is_repetition_awaited = false;
         self.has_repeated_request = false;
         self.missed_answer = None;
@@ -74,6 +77,7 @@ impl Silence {
     }
 
     pub fn note_reply(&mut self) {
+        self.restart_filler_due = None;
         self.missed_answer = None;
         self.late_since = None;
         self.reprompt_count = 0;
@@ -123,7 +127,7 @@ impl Silence {
     /// Returns the silence before the next filler.
     pub fn get_filler_delay(&self, context: &Context) -> Duration {
         let is_repeated = self.late_since.is_some() && self.filler_count >= FILLERS_BEFORE_BACKOFF;
-        to_duration(context.settings.filler_delay_ms << u32::from(is_repeated))
+        to_duration(context.settings.filler_delay_ms) * (2 + u32::from(is_repeated)) / 2
     }
 
     pub fn note_goodbye(&mut self, context: &Context) {
@@ -152,6 +156,7 @@ impl Call {
             || self.playout.is_running()
             || self.playout.clips.iter().any(|clip| clip.step_id.is_none())
         {
+            self.silence.restart_filler_due = None;
             return;
         }
         let is_agent_late = turn.is_some()
@@ -165,7 +170,7 @@ impl Call {
         let prompt = if is_agent_late {
             self.choose_filler(turn, silent_since, context)
         } else {
-            self.silence.late_since = None;
+            (self.silence.late_since, self.silence.restart_filler_due) = (None, None);
             self.choose_reprompt(silent_since, context)
         };
         if let Some(kind) = prompt {
@@ -187,7 +192,8 @@ impl Call {
         if self.silence.late_since.is_none() {
             self.silence.filler_count = 0;
         }
-        let mut due = silent_since + self.silence.get_filler_delay(context);
+        let mut due = (self.silence.restart_filler_due)
+            .unwrap_or(silent_since + self.silence.get_filler_delay(context));
         if let Some(wait) = self.find_gate_wait(turn) {
             if !self.has_wait_ended(wait, context.now) {
                 return None;
@@ -218,6 +224,7 @@ impl Call {
             // A filler cannot start inside a clip, so the reply restarts at its next word.
             self.raise_epoch(EpochCause::StageFailure, context.now, context);
         }
+        self.silence.restart_filler_due = None;
         self.silence.filler_count += 1;
         context.metrics.fillers += 1;
         Some(PromptKind::Filler)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, LONG_FENCE_AGE};
 use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
 use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
 
@@ -28,6 +28,8 @@ pub struct RestoredLog<'a> {
     pub term: u32,
     /// Wall-clock time since [`CallId::unix_ms`]. It only limits how long actions are retried.
     pub age: Duration,
+    /// For at least this long, nothing had been appended to the log.
+    pub idle_duration: Duration,
     /// A gateway may still deliver frames, so the log stays open until [`Call::defer_log_close`].
     pub has_open_source: bool,
     /// The control records, in order.
@@ -167,6 +169,7 @@ impl Call {
             call.playout.update_position(played, 0);
         }
         call.line.reset_clock(context.now);
+        call.line.restored_end = Some((call.line.frame_count, context.now - log.idle_duration));
         if let Some(played) = played.filter(|_| !call.phase.is_line_closed()) {
             call.client = Client::Connecting(played);
         }
@@ -214,8 +217,12 @@ impl Call {
         // The previous owner may have been about to play a filler.
         let restart_ms = REPLY_RESTART_MS
             * u32::from(self.has_unfinished_speech() && !context.load.has_tts_backlog);
-        self.silence.counted_from =
-            context.now + to_duration(restart_ms) - self.silence.get_filler_delay(context);
+        let filler_due = context.now + to_duration(restart_ms);
+        self.silence.counted_from = filler_due - self.silence.get_filler_delay(context);
+        if self.has_unfinished_speech() {
+            self.silence.restart_filler_due = Some(filler_due);
+            self.playout.interrupted_at = Some(context.now - LONG_FENCE_AGE);
+        }
         self.playout.rewind(0, context);
         self.send_end_request(context);
         let has_open_turn = self.requester.turn > self.history.last_step.turn;

@@ -78,6 +78,9 @@ pub(crate) struct Playout {
     pub recent_segments: RecentSegments,
     /// Clauses that have started again because their audio was invalid.
     pub restart_count: u32,
+    /// About when a failover interrupted the reply, until that continues. Its next clause is due
+    /// from then, so it precedes the later clauses of the calls that have had no interruption.
+    pub interrupted_at: Option<Timestamp>,
 }
 
 #[derive(Debug)]
@@ -213,7 +216,11 @@ impl Playout {
         context: &mut Context,
     ) {
         urgency.slack += self.next_due - (context.now + SHORT_LEAD.max + FRAME_DURATION);
+        let mut interrupted_at = self.interrupted_at;
         for clip in &mut self.clips {
+            if let Some(time) = interrupted_at.take_if(|_| clip.step_id.is_some()) {
+                (urgency.reply_due, urgency.slack) = (time, Duration::ZERO);
+            }
             clip.drive_synthesis(urgency, requester, wakeup, context);
             urgency.reply_due = Timestamp::MAX;
             urgency.slack += FRAME_DURATION * clip.count_frames_from(self.next_index);
@@ -251,6 +258,7 @@ impl Playout {
             return None;
         }
         clip.start_index = Some(next_index);
+        self.interrupted_at.take_if(|_| clip.step_id.is_some());
         Some(SegmentStarted {
             epoch: self.epoch,
             first_frame_index: next_index,

@@ -142,15 +142,21 @@ fn new_leg_does_not_restart_a_long_wait() {
 
 #[test]
 fn observed_time_between_two_legs_counts_toward_a_long_wait() {
-    for (observed_ms, gap_ms, expected_ms) in [
-        (1_500, 1_500, 2_500),
-        (0, 9_000, 4_000),
-        (3_000, 3_000, 2_000),
+    // With `idle_ms`, a new controller learns of that much time from the replicas.
+    for (observed_ms, idle_ms, gap_ms, expected_ms) in [
+        (1_500, None, 1_500, 2_500),
+        (0, None, 9_000, 4_000),
+        (3_000, None, 3_000, 2_000),
+        (1_500, Some(1_000), 1_500, 3_000),
     ] {
         let mut session = Session::start_after_greeting();
         session.say_words("four one five", 0.1, WordKind::InsideNumber);
         session.skip_time(observed_ms);
         let host = &mut session.host;
+        if let Some(idle_ms) = idle_ms {
+            host.idle_duration = std::time::Duration::from_millis(idle_ms);
+            host.take_over(true, false);
+        }
         host.append_media_record(Kind::LegStarted(LegStarted {
             gap_ms,
             ..Default::default()

@@ -86,19 +86,27 @@ fn crash_inside_a_word_or_a_reply_loses_and_repeats_no_word() {
 }
 
 #[test]
-fn interrupted_reply_gets_a_filler_at_once_only_if_tts_has_a_backlog() {
-    for has_tts_backlog in [false, true] {
+fn interrupted_reply_is_overdue_and_gets_a_filler_at_once_only_if_tts_has_a_backlog() {
+    for (has_tts_backlog, is_new_controller) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
         let mut session = Session::start_with_open_claim();
         session.say_sentence("the floor is ruined");
         session.wait_for_agent();
         session.send_silence(1_400);
-        session.host.context.load.has_tts_backlog = has_tts_backlog;
-        session.host.take_over(true, false);
+        let (interrupted_at, host) = (session.get_time(), &mut session.host);
+        host.context.load.has_tts_backlog = has_tts_backlog;
+        host.clause_due_times.clear();
+        match is_new_controller {
+            true => host.take_over(true, false),
+            false => (host.call).resume_playout(Default::default(), true, &mut host.context),
+        }
         session.send_silence(100);
         assert_eq!(
             session.host.context.metrics.fillers,
             u64::from(has_tts_backlog)
         );
+        assert!(session.host.clause_due_times[0] < interrupted_at);
         session.wait_for_words("else?");
         session.finish_call();
     }

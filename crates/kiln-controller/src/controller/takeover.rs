@@ -34,6 +34,8 @@ pub(super) struct Takeover {
     /// Present while the call is in `restoration_queue`.
     adopted_log: Option<AdoptedLog>,
     term: u32,
+    /// See `RestoredLog::idle_duration`.
+    idle_duration: Duration,
     records: Vec<Record>,
     /// See `RestoredLog::omitted_record_count`.
     omitted_record_count: u32,
@@ -208,6 +210,7 @@ impl Controller {
         self.metrics.takeover_records += records.len() as u64;
         self.metrics.takeover_omitted_records += u64::from(takeover.omitted_record_count);
         (takeover.term, takeover.records) = (log.term, records);
+        takeover.idle_duration = log.idle_duration;
         if first_frame >= log.length.frame_count {
             return self.restore_call(index, log.length.frame_count, &[]);
         }
@@ -307,6 +310,7 @@ impl Controller {
             call_id,
             term,
             age,
+            idle_duration: takeover.idle_duration,
             has_open_source: self.calls[index].has_open_source,
             records: &takeover.records,
             omitted_record_count,
