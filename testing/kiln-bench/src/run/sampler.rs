@@ -19,6 +19,8 @@ struct ProcessTotals {
     members: BTreeMap<u64, NodeStatus>,
     workers: BTreeMap<u64, WorkerLoad>,
     cpu_s: BTreeMap<String, f64>,
+    /// The slots of each stage, integrated over time.
+    slot_s: BTreeMap<&'static str, f64>,
     time: Timestamp,
 }
 
@@ -27,6 +29,8 @@ pub(super) struct Sampler<'a> {
     cluster: Option<Cluster>,
     local_cluster: Option<&'a LocalCluster>,
     status: Option<ClusterStatus>,
+    /// Each worker so far, by its name. A failed one keeps its slots, and a pool's adds them when it joins.
+    slot_owners: BTreeMap<String, WorkerLoad>,
     totals: ProcessTotals,
     /// The totals at the end of warm-up.
     baseline: ProcessTotals,
@@ -41,6 +45,7 @@ impl<'a> Sampler<'a> {
             cluster: cluster.cloned(),
             local_cluster,
             status: None,
+            slot_owners: BTreeMap::new(),
             totals: ProcessTotals::default(),
             baseline: ProcessTotals::default(),
             previous: ProcessTotals::default(),
@@ -61,6 +66,7 @@ impl<'a> Sampler<'a> {
             .map(Cluster::fetch_status)
             .transpose()?;
         if let Some(status) = &self.status {
+            self.slot_owners.extend(status.workers.clone());
             self.totals
                 .members
                 .extend(status.members.values().map(|member| {
@@ -114,6 +120,11 @@ impl<'a> Sampler<'a> {
             .iter()
             .flat_map(Usage::iter)
             .map(|(role, usage)| (role.replace('-', "_"), convert_usage(usage)));
+        let elapsed_s = (self.totals.time - self.previous.time).as_secs_f64();
+        for load in (self.slot_owners.values()).filter(|_| !self.series.is_empty()) {
+            *self.totals.slot_s.entry(load.stage().name()).or_default() +=
+                f64::from(load.slot_count) * elapsed_s;
+        }
         let previous = std::mem::replace(&mut self.previous, self.totals.clone());
         let interval = self
             .series
@@ -122,7 +133,6 @@ impl<'a> Sampler<'a> {
         let interval = interval.unwrap_or_default();
         let journal_bytes =
             (interval.counters.get("log")).and_then(|log| log.get("log_journal_bytes"));
-        let elapsed_s = (self.totals.time - previous.time).as_secs_f64();
         self.series.push(UsageSample {
             mean_call_age_s: progress.call_age_sum_s / progress.active_calls.max(1) as f64,
             journal_bytes_per_s: journal_bytes.map_or(0.0, |count| *count as f64 / elapsed_s),
@@ -191,12 +201,9 @@ impl<'a> Sampler<'a> {
             stage.dead_us += load.total_dead_us.saturating_sub(earlier.total_dead_us);
             stage.aborts += load.total_aborts.saturating_sub(earlier.total_aborts);
         }
-        for load in baseline.workers.values() {
-            metrics
-                .stages
-                .entry(Stage::name(load.stage()).to_owned())
-                .or_default()
-                .slot_s += f64::from(load.slot_count) * elapsed_s;
+        for (stage, slot_s) in &totals.slot_s {
+            metrics.stages.entry(stage.to_string()).or_default().slot_s =
+                slot_s - baseline.slot_s.get(stage).unwrap_or(&0.0);
         }
         metrics
     }
