@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 use kiln_protocol::frame::{CallerFrame, SILENCE, SentFrame, parse_packed};
 use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
-use kiln_protocol::{CallId, FRAME_DURATION};
+use kiln_protocol::{CallId, FRAME_DURATION, prefetch_bytes};
 use kiln_store::compute_crc32c;
 use object_store::path::Path;
 use prost::Message;
@@ -19,6 +19,10 @@ use crate::envelope::{
 use crate::{Archive, Error, ObjectId};
 
 pub(crate) const PACKS: &str = "packs";
+/// Blocks are scattered over the messages of several seconds, so each is loaded this many blocks ahead.
+const PREFETCH_DISTANCE: usize = 4;
+/// The processor detects the rest of a longer block by itself.
+const PREFETCH_BYTES: usize = 2048;
 
 /// Consecutive frames of one call, to be stored in a pack.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -179,14 +183,18 @@ impl Archive {
         // The fields that are set below have a fixed width, so the index keeps its length.
         let mut offset = HEADER_BYTES + index.encoded_len();
         let blocks = parts.iter().flat_map(|part| &part.blocks);
-        let byte_count = offset + blocks.map(Bytes::len).sum::<usize>();
+        let byte_count = offset + blocks.clone().map(Bytes::len).sum::<usize>();
+        let mut later_blocks = blocks.skip(PREFETCH_DISTANCE);
         self.put_large_object(&pack_id.to_path(PACKS), byte_count, |writer| {
             writer.write_all(&vec![0; offset])?;
-            for (IndexEntry { part, .. }, content) in index.entries.iter_mut().zip(parts) {
+            for (IndexEntry { part, .. }, content) in index.entries.iter_mut().zip(&parts) {
                 part.offset = u32::try_from(offset).expect("pack exceeds 4 GiB");
-                for block in content.blocks {
-                    writer.write_all(&block)?;
-                    part.checksum = compute_crc32c(part.checksum, &block);
+                for block in &content.blocks {
+                    if let Some(later_block) = later_blocks.next() {
+                        prefetch_bytes(later_block.as_ptr(), later_block.len().min(PREFETCH_BYTES));
+                    }
+                    writer.write_all(block)?;
+                    part.checksum = compute_crc32c(part.checksum, block);
                     part.byte_count += block.len() as u32;
                 }
                 offset = part.byte_range().end;

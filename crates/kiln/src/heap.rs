@@ -18,6 +18,8 @@ const PURGE_DELAY_MS: std::ffi::c_long = 2500;
 /// Only [`purge_after_bursts`] frees a replica's memory. With a delay of -1, mimalloc would not track it.
 const LOG_PURGE_DELAY_MS: std::ffi::c_long = 24 * 3_600_000;
 const PURGE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A heap that grows by one part in this many between two checks is in a burst.
+const BURST_GROWTH_DIVISOR: usize = 10;
 /// What a burst still used at its first purge is free after this long.
 const BURST_DURATION: Duration = Duration::from_secs(20);
 const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(300);
@@ -86,26 +88,27 @@ fn read_resident_bytes() -> Option<usize> {
     Some(fields.next()?.parse::<usize>().ok()? << 10)
 }
 
-/// Returns free memory to the system once the heap has grown by a tenth and stopped, as after a recovery.
+/// Returns free memory to the system once the heap has grown quickly and stopped, as after a recovery.
+/// The records of the calls grow slowly, and each purge makes periodic work fault its memory in again.
 fn purge_after_bursts() -> Option<()> {
-    let (mut level_bytes, mut previous_bytes, mut deadline) = (0, 0, Instant::now());
+    let (mut previous_bytes, mut is_in_burst) = (read_resident_bytes()?, false);
+    let mut deadline = Instant::now() + MAX_PURGE_INTERVAL;
     loop {
         std::thread::sleep(PURGE_CHECK_INTERVAL);
         let resident_bytes = read_resident_bytes()?;
-        let has_grown = resident_bytes > level_bytes + level_bytes / 10
-            && resident_bytes < previous_bytes + previous_bytes / 20;
+        let is_growing = resident_bytes > previous_bytes + previous_bytes / BURST_GROWTH_DIVISOR;
+        let has_burst_ended = std::mem::replace(&mut is_in_burst, is_growing) && !is_growing;
         previous_bytes = resident_bytes;
-        if has_grown || Instant::now() >= deadline {
+        if has_burst_ended || Instant::now() >= deadline {
             // SAFETY: mimalloc allows this call from any thread.
             unsafe { mi_collect(true) };
-            // The level includes what periodic work faults in again.
+            // What periodic work faults in again is no burst.
             std::thread::sleep(PURGE_CHECK_INTERVAL);
-            level_bytes = read_resident_bytes()?;
+            previous_bytes = read_resident_bytes()?;
             deadline = Instant::now()
-                + if has_grown {
-                    BURST_DURATION
-                } else {
-                    MAX_PURGE_INTERVAL
+                + match has_burst_ended {
+                    true => BURST_DURATION,
+                    false => MAX_PURGE_INTERVAL,
                 };
         }
     }

@@ -119,6 +119,8 @@ pub(super) struct Archiver {
     waiting_since: Option<Timestamp>,
     /// A call for which this replica ranks first has evicted data.
     has_backlog: bool,
+    /// The latest round left a due part to the next.
+    has_deferred_call: bool,
     /// The mean unarchived audio of the calls for which this replica ranks first.
     upload_lag: Option<Duration>,
     /// As in the latest [`Conditions`].
@@ -172,6 +174,11 @@ impl Archiver {
 
     pub fn is_failing(&self) -> bool {
         self.is_failing
+    }
+
+    /// Whether there is more to upload than one round of archiving can submit, or an outage may end.
+    pub fn has_waiting_uploads(&self) -> bool {
+        self.has_backlog || self.has_deferred_call || self.is_deferring || self.is_stalled()
     }
 
     /// Whether uploads fail or hang.
@@ -318,6 +325,7 @@ impl Archiver {
     ) {
         let mut pack_count = self.count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
         let (mut parts, mut notice, mut pack_bytes) = (Vec::new(), StoredParts::default(), 0);
+        self.has_deferred_call = false;
         for &DueCall {
             call_id,
             ref frames,
@@ -330,6 +338,7 @@ impl Archiver {
             let is_confirmed = call.is_known_unarchived(now);
             let has_part =
                 !resident_frames.is_empty() || (frames.is_empty() && !call.chunks.is_empty());
+            self.has_deferred_call |= has_part && !(is_confirmed && pack_count < max_pack_count);
             if frames.is_empty() && !has_part && !call.log.has_evicted_records() {
                 if can_submit {
                     self.submit_manifest(call_id, call);

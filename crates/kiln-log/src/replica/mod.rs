@@ -63,8 +63,10 @@ use crate::wire::{Body, CleanStop, Fetch, ListCalls, Message, ReplicaStatus, dec
 use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// The period of archiving, orphan reports and segment deletion.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The period of archiving, orphan reports and segment deletion. Each round visits every call and stores a pack.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// The same while a recovery, an orphan or an upload waits for the next round.
+const BUSY_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
 const PEER_COUNT: usize = REPLICA_COUNT - 1;
 
@@ -329,7 +331,6 @@ impl Replica {
             self.report_orphans(now);
         }
         if now >= self.deadlines.maintenance {
-            self.deadlines.maintenance = now + MAINTENANCE_INTERVAL;
             self.run_maintenance(now);
         }
         self.start_catch_up_jobs(now);
@@ -450,20 +451,31 @@ impl Replica {
         }
     }
 
+    /// Makes the next round of maintenance follow soon.
+    fn shorten_maintenance_interval(&mut self, now: Timestamp) {
+        let deadline = &mut self.deadlines.maintenance;
+        *deadline = (now + BUSY_MAINTENANCE_INTERVAL).min(*deadline);
+    }
+
     fn run_maintenance(&mut self, now: Timestamp) {
+        self.deadlines.maintenance = now + MAINTENANCE_INTERVAL;
         self.catch_up.cancel_expired_jobs(now);
         for call_id in Vec::from_iter(self.unrecovered_calls.iter().copied()) {
             self.request_catch_up(call_id, Priority::Idle, &[], now);
         }
         if now >= self.deadlines.summary {
             self.deadlines.summary = now + SUMMARY_INTERVAL;
-            self.update_summaries();
+            self.update_due_summaries(now);
             self.queue_reloads();
             self.save_open_turns(now);
         }
         self.report_orphans(now);
         self.archive_due_calls(now);
         self.reclaim_segments(now);
+        if !self.is_ready() || self.catch_up.count_jobs() > 0 || self.archiver.has_waiting_uploads()
+        {
+            self.shorten_maintenance_interval(now);
+        }
     }
 
     /// Whether this incarnation is certain that it has lost nothing of a call that it has no state

@@ -82,15 +82,20 @@ impl Replica {
 
     pub(super) fn report_orphans(&mut self, now: Timestamp) {
         let orphans = self.calls.awake.iter().filter(|(_, call)| {
-            now >= call.activity.next_report_at
-                && !self.is_active(&call.activity, now)
+            !self.is_active(&call.activity, now)
                 && call.is_trusted
                 && !call.log.is_close_committed()
         });
+        let call_ids = Vec::from_iter(orphans.map(|(&call_id, _)| call_id));
+        if call_ids.is_empty() {
+            return;
+        }
+        self.shorten_maintenance_interval(now);
         let adopters = self.writers.list_adopters();
         let mut reports: BTreeMap<ConnectionId, Vec<CallId>> = BTreeMap::new();
-        for call_id in orphans.map(|(&call_id, _)| call_id).collect::<Vec<_>>() {
-            let Some(activity) = self.calls.get_mut(&call_id).map(|call| &mut call.activity) else {
+        for call_id in call_ids {
+            let activity = self.calls.get_mut(&call_id).map(|call| &mut call.activity);
+            let Some(activity) = activity.filter(|activity| now >= activity.next_report_at) else {
                 continue;
             };
             let report_count = activity.report_count;

@@ -6,15 +6,39 @@ use std::ops::Range;
 use bytes::Bytes;
 use kiln_archive::{CallSummary, Recording};
 use kiln_protocol::record::SnapshotRecord;
-use kiln_protocol::{CallId, ConnectionId, Message, Timestamp};
+use kiln_protocol::{CallId, ConnectionId, Message, Timestamp, prefetch_bytes};
 use zerocopy::IntoBytes;
 
 use super::Replica;
 use super::archiver::ArchiveJob;
 use super::backlog::{Selection, WaitingRequest};
+use super::calls::Call;
 use crate::stored_log::StoredLog;
 use crate::wire::{Body, CallList, Fetch, FetchReply, ListedCall, Read, ReadReply};
 use crate::{CallLog, LogLength, LoggedRecord};
+
+/// Each update decodes and encodes the whole summary.
+const MAX_UNSUMMARIZED_RECORDS: usize = 16;
+
+impl Call {
+    fn update_summary(&mut self) {
+        if self.summarized_record_count >= self.log.record_count() as usize {
+            return;
+        }
+        let record_count = self.log.committed_length().record_count as usize;
+        let evicted_count = self.log.record_count() as usize - self.log.records.len();
+        let records = (self.log.records.iter())
+            .take(record_count - evicted_count)
+            .skip(self.summarized_record_count - evicted_count);
+        for record in records.clone() {
+            prefetch_bytes(record.body.as_ptr(), 1);
+        }
+        let mut summary = CallSummary::decode(&self.summary[..]).unwrap_or_default();
+        records.for_each(|record| summary.apply_record(&record.body));
+        self.summary = summary.encode_to_vec().into();
+        self.summarized_record_count = record_count;
+    }
+}
 
 impl Replica {
     /// Returns the entries of a call that this replica knows to be committed, or `None` if it does
@@ -58,28 +82,15 @@ impl Replica {
             .sum()
     }
 
-    /// Keeps the summaries current, so that a listing does not decode every record at once.
-    pub(super) fn update_summaries(&mut self) {
-        for call in self
-            .calls
-            .awake
-            .values_mut()
-            .filter(|call| call.summarized_record_count < call.log.record_count() as usize)
-        {
-            let record_count = call.log.committed_length().record_count as usize;
-            let evicted_count = call.log.record_count() as usize - call.log.records.len();
-            let mut summary = CallSummary::decode(&call.summary[..]).unwrap_or_default();
-            for record in call
-                .log
-                .records
-                .iter()
-                .take(record_count - evicted_count)
-                .skip(call.summarized_record_count - evicted_count)
-            {
-                summary.apply_record(&record.body);
+    /// Keeps the summaries nearly current, so that a listing does not decode every record at once.
+    pub(super) fn update_due_summaries(&mut self, now: Timestamp) {
+        for call in self.calls.awake.values_mut() {
+            let new_count =
+                (call.log.record_count() as usize).saturating_sub(call.summarized_record_count);
+            // An idle call is evicted only with a complete summary.
+            if new_count >= MAX_UNSUMMARIZED_RECORDS || !call.is_committing(now) {
+                call.update_summary();
             }
-            call.summary = summary.encode_to_vec().into();
-            call.summarized_record_count = record_count;
         }
     }
 
@@ -206,7 +217,7 @@ impl Replica {
         now: Timestamp,
     ) {
         self.merge_incarnations(incarnation.as_slice(), now);
-        self.update_summaries();
+        (self.calls.awake.values_mut()).for_each(|call| call.update_summary());
         let status = incarnation.map(|_| self.build_status(now));
         let calls = self.calls.iter().map(|(&call_id, call)| {
             let length = call.log.committed_length();
