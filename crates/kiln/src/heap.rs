@@ -1,9 +1,11 @@
 //! The global allocator. It keeps the heap in transparent huge pages, because TLB misses are a large
 //! share of every role's CPU time in a virtual machine. See `journal/heap.md`.
 //!
-//! Workers use the system allocator instead of mimalloc, because huge pages would multiply their memory.
+//! Workers use the system allocator with one huge page, because mimalloc would take four.
 
 #![allow(unsafe_code)]
+
+mod cache;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::LazyLock;
@@ -12,6 +14,9 @@ use std::time::{Duration, Instant};
 use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
 use rustix::fs::{Mode, OFlags};
+
+use self::cache::SizeClass;
+use crate::huge_text::request_huge_pages;
 
 /// How long free memory stays resident, so that periodic work does not fault it in again.
 const PURGE_DELAY_MS: std::ffi::c_long = 2500;
@@ -37,25 +42,52 @@ const RESERVE_INTERVAL: Duration = Duration::from_secs(2);
 const SLOW_FAULT_DURATION: Duration = Duration::from_millis(3);
 const REFILL_PAUSE: Duration = Duration::from_millis(200);
 
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// glibc takes blocks of this size from the end of its heap, one after the other.
+const HEAP_BLOCK_BYTES: usize = 64 << 10;
+
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
-/// The first allocation needs this, so it reads the command line without allocating.
+/// The first allocation needs this, so it reads the command line without allocating, and prepares the heap.
 static IS_WORKER: LazyLock<bool> = LazyLock::new(|| {
     let mut buffer = [0; 4096];
     let length = rustix::fs::open(c"/proc/self/cmdline", OFlags::CLOEXEC, Mode::empty())
         .and_then(|file| rustix::io::read(file, &mut buffer))
         .unwrap_or(0);
-    buffer[..length].split(|byte| *byte == 0).nth(1) == Some(b"worker")
+    let is_worker = buffer[..length].split(|byte| *byte == 0).nth(1) == Some(b"worker");
+    if is_worker {
+        prepare_worker_heap();
+    }
+    is_worker
 });
 
 struct Allocator;
+
+/// Makes one huge page the only free memory of the system allocator, so that it serves the next requests.
+fn prepare_worker_heap() {
+    let layout = Layout::new::<[u8; HEAP_BLOCK_BYTES]>();
+    // SAFETY: `layout` is not empty.
+    let blocks: [_; 2 * HUGE_PAGE_BYTES / HEAP_BLOCK_BYTES + 1] =
+        std::array::from_fn(|_| std::hint::black_box(unsafe { System.alloc(layout) }));
+    let start = blocks[0].addr().next_multiple_of(HUGE_PAGE_BYTES);
+    request_huge_pages(start..start + HUGE_PAGE_BYTES);
+    // The blocks around the page stay allocated, so that it is neither passed over nor trimmed.
+    let freed_addresses = start.max(1)..start + HUGE_PAGE_BYTES - HEAP_BLOCK_BYTES;
+    for block in blocks {
+        if freed_addresses.contains(&block.addr()) {
+            // SAFETY: `block` is not null, and was allocated above with `layout`.
+            unsafe { System.dealloc(block, layout) };
+        }
+    }
+}
 
 /// Configures the allocator before the process starts a second thread.
 ///
 /// In the roles on the audio path, free memory stays resident and a thread faults in more ahead of its use.
 /// A takeover or a backlog grows the heap at once, and each new huge page can stall an event loop for 10 ms.
 pub(crate) fn configure_heap() {
+    cache::enable_cache();
     let command = std::env::args_os().nth(1).unwrap_or_default();
     let limits = match command.to_str() {
         Some("controller" | "gateway") => Some((MAX_RESERVE_BYTES, usize::MAX)),
@@ -149,26 +181,50 @@ macro_rules! call_backend {
     };
 }
 
-// SAFETY: `IS_WORKER` never changes, so each block returns to the allocator that made it.
+/// Returns the layout with which the backend allocates a block for `layout`.
+#[inline]
+fn round_layout(layout: Layout) -> Layout {
+    SizeClass::from_layout(layout).map_or(layout, |class| class.layout)
+}
+
+// SAFETY: `IS_WORKER` never changes, so each block returns to the backend that made it, and always with
+// the layout of its class. The cache holds only freed blocks, and returns each once.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { call_backend!(alloc(layout)) }
+        SizeClass::from_layout(layout)
+            .and_then(SizeClass::pop_block)
+            .unwrap_or_else(|| unsafe { call_backend!(alloc(round_layout(layout))) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { call_backend!(alloc_zeroed(layout)) }
+        unsafe { call_backend!(alloc_zeroed(round_layout(layout))) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { call_backend!(dealloc(block, layout)) }
+        if !SizeClass::from_layout(layout).is_some_and(|class| class.push_block(block)) {
+            unsafe { call_backend!(dealloc(block, round_layout(layout))) }
+        }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        unsafe { call_backend!(realloc(block, layout, new_size)) }
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            match [layout, new_layout].map(SizeClass::from_layout) {
+                [None, None] => return call_backend!(realloc(block, layout, new_size)),
+                [class, new_class] if class == new_class => return block,
+                _ => {}
+            }
+            let new_block = self.alloc(new_layout);
+            if !new_block.is_null() {
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                self.dealloc(block, layout);
+            }
+            new_block
+        }
     }
 }
 
