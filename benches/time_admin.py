@@ -1,8 +1,10 @@
-"""Times each administrative command and console page on an archive of synthetic calls.
+"""Times each administrative command and console page on many short calls or on a few long ones.
 
     cargo build --release -p kiln -p kiln-admin --bins --examples
     python benches/time_admin.py --calls 1000000
+    python benches/time_admin.py --calls 30 --long-calls
 
+The short calls are synthetic. The long ones play for 45 minutes, and are timed live and archived.
 Needs Chromium and the `playwright` package, and about 5 GB for a million calls.
 """
 
@@ -21,7 +23,10 @@ from pathlib import Path
 
 from playwright.sync_api import Page, sync_playwright
 
-RELEASE_DIRECTORY = Path(__file__).resolve().parents[1] / "target/release"
+ROOT = Path(__file__).resolve().parents[1]
+RELEASE_DIRECTORY = ROOT / "target/release"
+# `longest-calls` ends after 45 minutes.
+LIVE_TIMING_DELAY_S = 43 * 60
 
 
 def run_kiln(directory: str, arguments: str) -> str:
@@ -38,11 +43,13 @@ def print_timing(name: str, operation: Callable[[], object], repeat_count: int =
     print(f"{statistics.median(durations):7.2f} {max(durations):7.2f}  {name}", flush=True)
 
 
-def time_commands(directory: str) -> str:
-    """Return the id of the call that has audio."""
+def time_commands(directory: str, can_erase: bool) -> str:
+    """Return the id of the newest call with a claim. Among synthetic calls, only that has audio."""
     print_timing("first search", partial(run_kiln, directory, "calls list"), repeat_count=1)
-    call, other_call = json.loads(run_kiln(directory, "calls list --json --limit 2"))["calls"]
+    calls = json.loads(run_kiln(directory, "calls list --json --limit 100"))["calls"]
+    call, other_call, *_ = [call for call in calls if "claim" in call["labels"]]
     for arguments in [
+        "cluster status",
         "calls list",
         f"calls list --caller {call['caller']}",
         f"calls list --claim {call['labels']['claim']}",
@@ -52,7 +59,7 @@ def time_commands(directory: str) -> str:
         f"calls show {call['id']}",
         f"calls export {call['id']} call.wav",
         "actions list",
-        f"calls erase {other_call['id']} --yes",
+        *([f"calls erase {other_call['id']} --yes"] if can_erase else []),
     ]:
         print_timing(arguments, partial(run_kiln, directory, arguments))
     return str(call["id"])
@@ -80,25 +87,44 @@ def time_pages(url: str, token: str, call_id: str) -> None:
             print_timing(f"page /{route}", partial(load_page, page, f"{url}/#/{route}", selector))
 
 
+def time_operations(directory: str, console_url: str, title: str, can_erase: bool = True) -> None:
+    config = tomllib.loads(Path(directory, ".kiln/cluster.toml").read_text())
+    print(f" median   worst  (seconds, {title})")
+    time_pages(console_url, config["console"]["token"], time_commands(directory, can_erase))
+
+
+def play_long_calls(directory: str, console_url: str, call_count: int) -> None:
+    command = [str(RELEASE_DIRECTORY / "kiln"), "bench", "--cluster=.kiln/cluster.toml"]
+    command += [f"--workload={ROOT}/workloads/longest-calls.toml", f"--calls={call_count}"]
+    with subprocess.Popen(command, cwd=directory, stderr=subprocess.DEVNULL):
+        time.sleep(LIVE_TIMING_DELAY_S)
+        time_operations(directory, console_url, "live calls", can_erase=False)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--calls", type=int, required=True)
+    parser.add_argument("--long-calls", action="store_true", help="play calls of 45 minutes")
     parser.add_argument("--archive-parent", help="parent of the temporary archive directory")
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
         tempfile.TemporaryDirectory(dir=arguments.archive_parent) as archive,
     ):
-        generator = str(RELEASE_DIRECTORY / "examples/generate_archive")
-        subprocess.run([generator, archive, f"--calls={arguments.calls}"], check=True)
+        if arguments.long_calls:
+            Path(archive, "kiln-archive").touch()
+        else:
+            generator = str(RELEASE_DIRECTORY / "examples/generate_archive")
+            subprocess.run([generator, archive, f"--calls={arguments.calls}"], check=True)
         try:
-            output = run_kiln(directory, f"cluster up --calls 10 --set archive.directory={archive}")
-            config = tomllib.loads(Path(directory, ".kiln/cluster.toml").read_text())
-            print(" median   worst  (seconds)")
-            call_id = time_commands(directory)
-            time_pages(
-                re.findall(r"Console +(\S+)", output)[0], config["console"]["token"], call_id
+            rating = 2 * arguments.calls if arguments.long_calls else 10
+            output = run_kiln(
+                directory, f"cluster up --calls {rating} --set archive.directory={archive}"
             )
+            console_url = re.findall(r"Console +(\S+)", output)[0]
+            if arguments.long_calls:
+                play_long_calls(directory, console_url, arguments.calls)
+            time_operations(directory, console_url, "archived calls")
         finally:
             run_kiln(directory, "cluster down")
 
