@@ -73,3 +73,14 @@ A tester's small cluster and a second run at 600 calls showed five faults.
 | A callback was overtaken by 68 s | Inferred: a failed gateway's claim lasted 2 minutes | A claim names its gateway, and a peer fails it when that goes down |
 | 63% of people settled at 600 calls on two cores, and **no callback was offered** | Gateways used 5% of a core each, but their budget follows the shared cores, so it was always within 20% of their calls. Any cluster whose roles share hosts would lose its overflow policy exactly when it is full | The CPU plan leaves 30% idle, which callers who are not admitted may now use |
 | Calculated for 40,000 calls: 88 gateways list about 5,000 names twice a second | Every gateway derives the window by itself | Beyond 8 gateways, one lists and publishes the queue as one document of about 130 kB |
+
+All runs were over SIP on two cores of a machine with a load average of 90 or more, and invalid because the generator was late.
+
+| Run | People settled | Notes |
+|---|---|---|
+| `surge-callbacks`, 600 calls, before the room for callers who are not admitted | 62.9% | No callback was offered |
+| With it | 99.94% (1 unsettled of 1,707) | No drop or violation. The load fell to 60% while callbacks waited and a second cluster shared the cores |
+| With it, and a generator that stalled for 10 s | 90.9% | 269 drops, and audio of one call in another. That is unexplained; the benchmark's socket reuse above is the suspect |
+| `callback-faults`, 200 calls, 9 gateways, scale 0.7 | 99.3% (3 of 422) | 177 of 177 callbacks served. 5 rings were unexpected, most likely repetitions for a gateway that was only paused or cut off |
+
+The overtaking was not measured again.

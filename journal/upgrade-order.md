@@ -13,3 +13,13 @@
 
 **Limits.** On an older controller a yes cannot be qualified while its consequence is announced, as in that release. A call that a new worker has served can move only to a controller
 that reaches one, so a host restarts its controllers first.
+
+## Results
+
+`benches/upgrade_under_load.sh` with `--duration-scale 2`: 100 calls, every worker first, on two busy cores.
+
+| Transport, seed | Admitted | Dropped | Other findings |
+|---|---|---|---|
+| SIP, 8104 | 153 | 0 | A valid run with no violation |
+| Native, 8103, twice | 158 | 0 | One violation in both: the agent of 0.2.0, before its worker was replaced, noted a contact number without confirming it |
+| Native, 8106 | 163 | 0 | No violation. 42 calls were refused while other clusters shared the cores |
