@@ -24,10 +24,10 @@ impl<T> Directory<T> {
         senders.insert(number.to_owned(), sender.clone());
     }
 
-    /// Returns whether a thread has `number`.
+    /// Returns whether a thread has had `number`. One that has finished ignores `request`.
     pub fn forward_request(&self, number: &str, request: T) -> bool {
         let senders = self.0.lock().expect("no holder of the lock panics");
-        (senders.get(number)).is_some_and(|sender| sender.send(request).is_ok())
+        (senders.get(number).map(|sender| sender.send(request))).is_some()
     }
 }
 
