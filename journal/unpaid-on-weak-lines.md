@@ -75,6 +75,8 @@ and the number of attempts, because 10-30% of these callers talk over any reply 
 | With the first change, and the amount after a reported loss | 150 of 187 (80%) | 5 |
 | With all | 195 of 229 (85%) | 4 |
 
+Native clients paid 217 of 228 (95%) on those seeds. Real processes over SIP paid 58 of 96 before (600 calls) and 151 of 191 after (1,000 calls, another seed), in one run each on a busy machine.
+
 **What stands in the way of 95%.** Two thirds of the 34 unpaid callers had talked over a request with free speech. That withdraws it, and the confirmation, the offer and
 a new hold take about 35 s. Most of the rest lost five or more holds in a row. Not built, because each weakens a rule: no announcement after a keyed amount,
 ignoring losses while the first hold waits for its report, and an offer without the confirmation after free speech.
