@@ -28,3 +28,18 @@ and `peak` could reach 14.2 only if replies grew with a call's age, for no reaso
 A word list found no injury in "he's gone a funny colour". The list is now inverted: it has the words that cannot describe one, and any other word brings the advice.
 A missing word costs six spoken words, not a missed injury. Putting "everyone is safe" into the claim's statement was rejected, because it covers no later turn,
 and a caller in an emergency would hear ten digits first.
+
+## Dropping the repeated advice
+
+The advice followed nearly every detail, and `peak` had 15.9 words. It now follows only a turn with an unknown word that mentions a person, or no property. That removed it from about 58% of
+the benchmark's details. The cost is that an injury in a sentence about property, with nobody named in a way that `person` knows, gets only the greeting's advice.
+
+| Wording | `peak` | Others |
+|---|---|---|
+| Before | 15.9 | `long-calls` 14.9 |
+| Less advice, options after the 4th and then every 2nd detail, "Thank you, I'm adding those details." | 15.6 | `long-calls` 16.4 |
+| "I'm adding that." | 14.1 | `slow-callers` 13.8, a short run of `growth` 13.7 |
+| "Thank you." before "What happened?" (shipped) | 14.4 | `slow-callers` 14.1, `long-calls` 14.2, `surge` 14.4 |
+
+The last row is from `measure_turns`, with two seeds each. The options are more frequent because long calls would otherwise fall under the required 14 words.
+So the floor, not the dialogue, now sets the load of `tts`: any further trim of one workload must be given back in another sentence.

@@ -3,6 +3,7 @@
 //! The dialogue is synchronous, so a step first runs on a copy of the state to learn which turns it would
 //! interpret. It runs again with the model's proposals for them.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use kiln_agent::spoken::find_digit_runs;
@@ -71,6 +72,7 @@ pub struct ModelClaimsAgent {
     completer: TextCompleter,
     /// The start of every request, which a server can cache.
     messages: Vec<Value>,
+    failure_count: AtomicU64,
 }
 
 impl ModelClaimsAgent {
@@ -107,6 +109,7 @@ impl ModelClaimsAgent {
             definition,
             completer,
             messages,
+            failure_count: AtomicU64::new(0),
         }
     }
 
@@ -121,8 +124,12 @@ impl ModelClaimsAgent {
         let message = json!({"role": "user", "content": request});
         let messages = Vec::from_iter(self.messages.iter().cloned().chain([message]));
         let labels = self.completer.fetch_text(messages).await;
-        let labels =
-            labels.inspect_err(|error| tracing::debug!(%error, "the grammar interprets a turn"));
+        if let Err(error) = &labels {
+            let failure_count = self.failure_count.fetch_add(1, Ordering::Relaxed) + 1;
+            if failure_count.is_power_of_two() {
+                tracing::warn!(%error, failure_count, "claims.interpreter failed, so the grammar interprets the turn");
+            }
+        }
         (request, labels.ok())
     }
 }

@@ -62,3 +62,11 @@ async fn evaluation_reports_disclosures_cancellations_and_extra_questions() {
         "{summary}"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "the agent missed 21 requests")]
+async fn known_issue_requests_in_uncommon_words_are_served() {
+    let suite = Suite::parse(include_str!("paraphrases.toml")).unwrap();
+    let miss_count = run_suites([suite]).await.failures.len();
+    assert!(miss_count == 0, "the agent missed {miss_count} requests");
+}
