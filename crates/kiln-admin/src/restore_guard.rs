@@ -310,7 +310,7 @@ impl RestoreGuard {
         }
         for stream in self.archive.list_call_streams()? {
             let known_length = cursors.get(&stream).map_or(0, |(index, _)| index + 1);
-            let length = self.archive.find_stream_length(&stream, known_length)?;
+            let length = self.archive.probe_stream_length(&stream, known_length)?;
             if length > known_length {
                 let result = self.archive.read_change_list(&stream, length - 1);
                 let list = Error::collect_damage(result.map_err(Error::from), &mut Vec::new())?;

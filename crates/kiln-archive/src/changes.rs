@@ -76,6 +76,24 @@ impl Archive {
         Ok(length)
     }
 
+    /// Like [`Self::find_stream_length`] for a stream that had `previous_length`, but without listing up
+    /// to a thousand objects if it has grown. It may stop at a missing list, which the next call passes.
+    pub fn probe_stream_length(&self, stream: &str, previous_length: u64) -> Result<u64, Error> {
+        let has_list = |index| self.has_any_object(&[build_list_path(stream, index)]);
+        if previous_length == 0 || !has_list(previous_length)? {
+            return self.find_stream_length(stream, previous_length);
+        }
+        let (mut last_index, mut step) = (previous_length, 1);
+        while has_list(last_index + step)? {
+            (last_index, step) = (last_index + step, step * 2);
+        }
+        while step > 1 {
+            step /= 2;
+            last_index += step * u64::from(has_list(last_index + step)?);
+        }
+        Ok(last_index + 1)
+    }
+
     /// Returns whether a list is known to have been stored before `unix_ms`.
     pub fn is_list_older(&self, stream: &str, index: u64, unix_ms: u64) -> bool {
         (self.get_modified_unix_ms(&build_list_path(stream, index)))
@@ -106,5 +124,29 @@ impl Archive {
                 return Ok(index + 1);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn probe_finds_the_end_of_a_stream_and_passes_a_missing_list() {
+        let root = tempfile::tempdir().unwrap();
+        let archive = Archive::open(&Settings {
+            directory: root.path().into(),
+            ..Settings::default()
+        })
+        .unwrap();
+        archive.initialize().unwrap();
+        let probe_length = |length| archive.probe_stream_length("test", length).unwrap();
+        for length in 1..=20 {
+            (archive.append_change_list("test", Some(length - 1), Vec::new())).unwrap();
+            assert!((0..=length).all(|previous_length| probe_length(previous_length) == length));
+        }
+        archive.delete_object(&build_list_path("test", 6)).unwrap();
+        assert_eq!([probe_length(5), probe_length(6)], [6, 20]);
     }
 }

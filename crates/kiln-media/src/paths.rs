@@ -92,8 +92,8 @@ pub struct MediaPaths {
 }
 
 impl MediaPaths {
-    /// The length of the fields that a frame of a call without a gateway touches.
-    pub const HOT_BYTES: usize = 192;
+    /// The length of the fields that each frame touches.
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, merger) + Merger::HOT_BYTES;
 
     /// Starts a new call, whose source 0 is the owner. [`Self::log_first_source`] follows.
     pub fn open(now: Timestamp, attachment: &Attachment) -> Self {

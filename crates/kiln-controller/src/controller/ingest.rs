@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use kiln_call::Call;
-use kiln_media::{Merger, Route};
+use kiln_media::Route;
 use kiln_protocol::frame::{CallerFrame, UplinkFrame, parse_packed};
 use kiln_protocol::ingest::client_control::Kind;
 use kiln_protocol::ingest::{Uplink, controller_control};
 use kiln_protocol::record::{CloseReason, TermStarted, record};
-use kiln_protocol::{ConnectionId, Message, prefetch_bytes};
+use kiln_protocol::{ConnectionId, Message};
 
 use super::Controller;
 use super::host::Removed;
@@ -160,9 +160,6 @@ impl Controller {
                         1 => {
                             self.writer.prefetch_state(*handle);
                             call.prefetch_state();
-                            if is_gateway {
-                                prefetch_bytes(paths.merger(), Merger::HOT_BYTES);
-                            }
                         }
                         _ => {
                             self.writer.prefetch_buffer(*handle);

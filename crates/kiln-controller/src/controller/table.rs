@@ -30,7 +30,7 @@ pub(super) enum Continuation {
 }
 
 // The fields that each frame touches come first.
-#[repr(C, align(64))]
+#[repr(C)]
 pub(super) struct HostedCall {
     pub handle: CallHandle,
     /// The number of frames in the log, and how many of them are durable.
@@ -89,10 +89,36 @@ impl HostedCall {
     }
 }
 
+/// Like an `Option`, whose tag would be in a field that frames do not touch, and cost each a cache miss.
+#[repr(C, align(64))]
+#[expect(clippy::large_enum_variant, reason = "nearly every slot has a call")]
+enum Slot {
+    Vacant,
+    Occupied(HostedCall),
+}
+
+impl Slot {
+    #[inline]
+    fn get(&self) -> Option<&HostedCall> {
+        match self {
+            Self::Vacant => None,
+            Self::Occupied(hosted) => Some(hosted),
+        }
+    }
+
+    #[inline]
+    fn get_mut(&mut self) -> Option<&mut HostedCall> {
+        match self {
+            Self::Vacant => None,
+            Self::Occupied(hosted) => Some(hosted),
+        }
+    }
+}
+
 /// A call's index is that of its log handle.
 #[derive(Default)]
 pub(super) struct CallTable {
-    calls: Vec<Option<HostedCall>>,
+    calls: Vec<Slot>,
     /// A deadline moves with each frame, so a scan of this array costs less than a timer queue.
     deadlines: Vec<Timestamp>,
     /// A lower bound of `deadlines`.
@@ -106,7 +132,7 @@ impl CallTable {
     pub fn insert(&mut self, hosted: HostedCall) -> usize {
         let index = hosted.handle.index();
         if self.calls.len() <= index {
-            self.calls.resize_with(index + 1, || None);
+            self.calls.resize_with(index + 1, || Slot::Vacant);
             self.deadlines.resize(index + 1, Timestamp::MAX);
         }
         self.indexes_by_id
@@ -114,12 +140,14 @@ impl CallTable {
             .or_default()
             .push(index as u32);
         self.call_count += 1;
-        self.calls[index] = Some(hosted);
+        self.calls[index] = Slot::Occupied(hosted);
         index
     }
 
     pub fn remove(&mut self, index: usize) -> HostedCall {
-        let hosted = self.calls[index].take().expect("the call is hosted");
+        let Slot::Occupied(hosted) = std::mem::replace(&mut self.calls[index], Slot::Vacant) else {
+            panic!("no call is hosted at `index` {index}");
+        };
         self.deadlines[index] = Timestamp::MAX;
         self.call_count -= 1;
         if let Entry::Occupied(mut entry) = self.indexes_by_id.entry(hosted.call_id) {
@@ -132,21 +160,21 @@ impl CallTable {
     }
 
     pub fn get_mut(&mut self, index: usize) -> Option<&mut HostedCall> {
-        self.calls[index].as_mut()
+        self.calls[index].get_mut()
     }
 
     #[inline]
     pub fn prefetch_entry(&self, index: usize) {
         kiln_protocol::prefetch_bytes(
             &self.calls[index],
-            offset_of!(HostedCall, paths) + MediaPaths::HOT_BYTES,
+            align_of::<HostedCall>() + offset_of!(HostedCall, paths) + MediaPaths::HOT_BYTES,
         );
     }
 
     /// Starts to load all of a call's state, so that the cache misses of an event overlap.
     #[inline]
     pub fn prefetch_call(&self, index: usize) {
-        if let Some(Some(HostedCall {
+        if let Some(Slot::Occupied(HostedCall {
             call: Some(call), ..
         })) = self.calls.get(index)
         {
@@ -167,7 +195,7 @@ impl CallTable {
         (self
             .calls
             .iter()
-            .flatten()
+            .filter_map(Slot::get)
             .filter(|hosted| predicate(hosted)))
         .map(|hosted| hosted.handle.index())
         .collect()
@@ -206,13 +234,13 @@ impl Index<usize> for CallTable {
 
     #[inline]
     fn index(&self, index: usize) -> &HostedCall {
-        self.calls[index].as_ref().expect("the call is hosted")
+        self.calls[index].get().expect("the call is hosted")
     }
 }
 
 impl IndexMut<usize> for CallTable {
     #[inline]
     fn index_mut(&mut self, index: usize) -> &mut HostedCall {
-        self.calls[index].as_mut().expect("the call is hosted")
+        self.calls[index].get_mut().expect("the call is hosted")
     }
 }
