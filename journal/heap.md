@@ -34,6 +34,25 @@ Cores at 2,000 `peak` calls, in simultaneous runs on four cores each:
 The allocator must be chosen before the arguments are parsed, since parsing allocates. It reads
 `/proc/self/cmdline` once.
 
+## Second round
+Each node of one cluster ran one variant, chosen by its name, so all variants saw the same load and the same noise. Workers' figures repeat within 2%.
+Two runs at 3,500 calls, or one at 2,500 for the first three rows:
+
+| Variant | `reasoning`, `tts` workers | Controllers; replicas' loops | Verdict |
+|---|---|---|---|
+| One huge page for a worker's heap | -6%, -5% | | Kept. It costs 1.2 MB a worker |
+| Its stack in that page too | 1% more | | Rejected |
+| A larger thread cache in glibc | 0%, 0% | | Rejected |
+| mimalloc in workers | -5%, -4% | | Rejected: 7 MB a worker |
+| The block cache, with that huge page | -13%, -11% | About -4%; -2%, within the spread of three nodes | Kept |
+| Prefetching the stack after a poll | 0 to -3% | Within noise | Rejected |
+
+So both earlier rejections are reversed, in cheaper forms. The huge page needs no allocator: 65 blocks are allocated, and those inside an aligned page are freed again.
+The cache keeps its blocks in arrays, so it has no unsafe code. The figures are of the earlier linked lists.
+
+A replica's heap grows by about 640 B a call-second with the records. The purge after bursts took each tenth of that for a burst, and 35 MB were faulted in again every 25 s.
+It now needs a tenth within 5 s.
+
 ## Cost
 A huge-page fault took 0.07 ms if the host still backed the page, but 8 to 11 ms if the guest had reported it as
 free. An event loop whose heap grows stalls that long for each 2 MiB; a generator thread did so 1 to 5 times a
