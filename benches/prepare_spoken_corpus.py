@@ -151,7 +151,8 @@ def split_at_pauses(text: str, probability: float, rng: random.Random) -> list[s
 
 def build_speaker(directory: Path, pattern: Path) -> list[list[str]]:
     """Writes the recordings of the speaker whose files match `pattern`, and returns their rows."""
-    speaker, rows, digits = pattern.name.split("_")[1], [], []
+    speaker, digits = pattern.name.split("_")[1], []
+    rows: list[list[str]] = []
     rng = random.Random(speaker)
 
     def add_recording(kind: str, text: str, samples: Samples) -> None:

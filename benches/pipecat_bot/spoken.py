@@ -10,6 +10,7 @@ import json
 import sys
 from pathlib import Path
 
+from loguru import logger
 from pipecat.audio.turn.smart_turn.local_smart_turn_v3 import LocalSmartTurnAnalyzerV3
 from pipecat.audio.vad.silero import SileroVADAnalyzer
 from pipecat.frames.frames import Frame, LLMContextFrame, StartFrame, TTSSpeakFrame
@@ -30,6 +31,9 @@ from .speech_models import RECOGNIZER_RATE_HZ, VOICE, MoonshineRecognizer, Piper
 KEYPAD_PREFIX = "[key "
 # As long as Kiln waits after the last expected key.
 KEYPAD_TIMEOUT_S = 0.9
+IDLE_TIMEOUT_S = 5
+# `kiln chat` acts after these once the caller is silent, and then adds its own reprompt.
+ANNOUNCEMENTS, REPROMPT = ("Opening that claim", "Paying "), "Are you still there?"
 
 
 class ClaimsAgent(FrameProcessor):
@@ -37,10 +41,18 @@ class ClaimsAgent(FrameProcessor):
         super().__init__()
         assert process.stdin and process.stdout
         self.path, self.input, self.output = path, process.stdin, process.stdout
+        self.last_reply = ""
 
     def write_line(self, line: str) -> None:
         with self.path.open("a") as file:
             print(line, file=file)
+
+    async def speak_reply(self, *_: object) -> None:
+        text = self.last_reply
+        while text:
+            end = match_endofsentence(text) or len(text)
+            await self.push_frame(TTSSpeakFrame(text[:end]))
+            text = text[end:].strip()
 
     async def read_replies(self) -> None:
         policy_number = ""
@@ -48,11 +60,12 @@ class ClaimsAgent(FrameProcessor):
             speaker, _, text = data.decode().partition(":")
             text = text.strip()
             self.write_line(f"{speaker}: {text}")
-            while speaker == "agent" and text:
-                end = match_endofsentence(text) or len(text)
-                await self.push_frame(TTSSpeakFrame(text[:end]))
-                text = text[end:].strip()
-            if text.startswith("open_claim "):
+            if speaker == "agent" and text != REPROMPT:
+                self.last_reply = text
+                await self.speak_reply()
+                if any(announcement in text for announcement in ANNOUNCEMENTS):
+                    self.input.write(b"\n")
+            elif text.startswith("open_claim "):
                 policy_number = json.loads(text[text.find("{") : text.rfind("}") + 1])[
                     "policy_number"
                 ]
@@ -84,9 +97,12 @@ async def build_worker(call: Call) -> PipelineWorker:
     pipe = asyncio.subprocess.PIPE
     process = await asyncio.create_subprocess_exec(program, "chat", stdin=pipe, stdout=pipe)
     agent = ClaimsAgent(Path(directory) / call.call_id, process)
-    aggregators = LLMContextAggregatorPair(
-        LLMContext(), user_params=LLMUserAggregatorParams(vad_analyzer=SileroVADAnalyzer())
+    user_parameters = LLMUserAggregatorParams(
+        vad_analyzer=SileroVADAnalyzer(), user_idle_timeout=IDLE_TIMEOUT_S
     )
+    aggregators = LLMContextAggregatorPair(LLMContext(), user_params=user_parameters)
+    # An interruption without words discards the question.
+    aggregators.user().add_event_handler("on_user_turn_idle", agent.speak_reply)
     pipeline = Pipeline(
         [
             call.transport.input(),
@@ -103,6 +119,7 @@ async def build_worker(call: Call) -> PipelineWorker:
     return PipelineWorker(pipeline, params=parameters)
 
 
+logger.remove()
 # The first use of each imports modules, which would block the first call.
 LocalSmartTurnAnalyzerV3()
 list(VOICE.synthesize("Hello."))

@@ -96,6 +96,11 @@ fn rank_numbers(dictations: &[&String]) -> Vec<(usize, String)> {
 }
 
 impl Dictations {
+    /// Returns whether the caller has had to say the number again.
+    pub fn is_repeated(&self) -> bool {
+        self.heard.len() > 1
+    }
+
     /// Adds the digits `latest`, which correct the number `rejected`. Returns the unrejected number
     /// that agrees best with the dictations, unless one of its digits would be a guess.
     pub fn add_dictation(&mut self, latest: &str, rejected: Option<&str>) -> Option<String> {

@@ -6,7 +6,9 @@ use kiln_agent::{AnswerKind, Ending, HeardHistory, Reply, Trigger};
 use kiln_protocol::{NO_OBJECTION, OBJECTION_LABEL};
 
 use super::numbers::CODE_DIGITS;
-use super::state::{Interruption, KnownClaim, Notice, NumberKind, Payout, Phase, Request};
+use super::state::{
+    Confirmation, Interruption, KnownClaim, Notice, NumberKind, Payout, Phase, Request,
+};
 use super::{ConsentPlan, Step};
 use crate::api::{Claim, ClaimStatus, NoteKind};
 use crate::language::Text;
@@ -202,12 +204,15 @@ impl Step<'_> {
             _ => true,
         });
         sentences.extend(remark.map(|text| language.get_text(text).into()));
-        let has_failed_dictation = self.state.phase == Phase::PolicyNumber
-            && (self.state.counts.failure > 0 || self.state.partial_number.is_some());
+        let has_failed_dictation = remark == Some(Text::InvalidPolicyNumber)
+            || matches!(self.state.partial_number, Some((NumberKind::Policy, _)))
+            || (self.state.phase == Phase::Confirmation(Confirmation::Claim)
+                && self.state.dictations.is_repeated())
+            || (self.state.phase == Phase::PolicyNumber && self.state.counts.failure > 0);
         if has_failed_dictation
             && ending == Ending::Continue
             && !is_paused
-            && remark != Some(Text::KeypadHint)
+            && !matches!(remark, Some(Text::KeypadHint | Text::AnswerHint))
             && self.input.trigger() != Trigger::Keypad
         {
             sentences.push(language.get_text(Text::KeypadHint).into());

@@ -32,6 +32,8 @@ const MAX_SPEECH_RANGE: u8 = 36;
 const MIN_SPEECH_RANGE: u8 = 12;
 /// A word that the caller means to be heard peaks at most 10 dB below the earlier ones.
 const MAX_HIDDEN_SPEECH_RANGE: u8 = 20;
+/// The peaks of speech at a signal-to-noise ratio of about 15 dB are 24 dB above the noise.
+const MIN_QUIET_MARGIN: u8 = 48;
 /// The frames in which `interference_level` falls by one step: 0.25 dB a second.
 const INTERFERENCE_DECAY_FRAMES: u32 = 100;
 const SPEECH_HANGOVER_FRAMES: u32 = 15;
@@ -183,6 +185,13 @@ impl VoiceDetector {
         } else {
             Activity::Silence
         }
+    }
+
+    /// Returns whether the steady noise is close enough to the caller's speech to mask its weak sounds.
+    pub fn is_noisy(&self) -> bool {
+        let noise_level = self.noise.as_ref().map_or(0, NoiseFloor::get_total_level);
+        noise_level >= MIN_SOUND_LEVEL
+            && (1..noise_level.saturating_add(MIN_QUIET_MARGIN)).contains(&self.speech_level)
     }
 
     /// Returns whether the line is known to return the agent's audio.

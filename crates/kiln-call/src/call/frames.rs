@@ -340,12 +340,9 @@ impl Call {
                 score: self.recognizer.get_score(utterance.first_frame),
                 ..Default::default()
             };
-            self.requester.turn_audio.update_words(&finalized);
-            let has_revision = finalized.revision.is_some();
+            self.requester.turn_audio.apply_final(&finalized);
+            self.consents.is_line_noisy = self.recognizer.detector.is_noisy();
             self.append_record(Kind::UtteranceFinalized(finalized), context);
-            for revised in self.history.utterances.iter().filter(|_| has_revision) {
-                self.requester.turn_audio.update_words(revised);
-            }
         }
     }
 }

@@ -81,6 +81,8 @@ pub(crate) struct Consents {
     is_executor_notified: bool,
     #[serde(skip)]
     pub losses: Losses,
+    /// Steady noise makes a spoken approval likely to be misheard, so requests invite the key.
+    pub is_line_noisy: bool,
     pub playout: PlayoutMonitor,
     pub speech: Speech,
     pub caller_voice: CallerVoice,
@@ -94,6 +96,7 @@ pub(crate) struct Consents {
 impl Consents {
     pub fn new(call_id: CallId) -> Self {
         Self {
+            is_line_noisy: false,
             call_id,
             pending: Vec::new(),
             final_appends: Vec::new(),

@@ -66,7 +66,7 @@ impl Consents {
                 index: plan.actions.len() as u32,
             },
             kind: kind.into(),
-            invites_key: self.losses.is_line_unreliable(frame_count),
+            invites_key: self.is_line_noisy || self.losses.is_line_unreliable(frame_count),
             playout_evidence: Some(self.playout.select_evidence(frame_count).into()),
             asks_amount: Some(self.needs_amount(frame_count)),
             ..Default::default()
@@ -216,6 +216,7 @@ impl Consents {
                 _ => {
                     omits_terms
                         || evidence.invites_key()
+                        || self.is_line_noisy
                         || self.losses.is_line_unreliable(view.frame_count)
                         // Only the holder of the telephone can press a key.
                         || evidence.get_turns().iter().any(|turn| turn.has_other_voice || !turn.keys.is_empty())

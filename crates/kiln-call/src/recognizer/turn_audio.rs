@@ -22,7 +22,7 @@ fn join_words(words: &[Word]) -> String {
 impl TurnAudio {
     /// Adds the ended `utterance`, and keeps the newest utterances that fit in `context_ms`.
     pub(super) fn push_utterance(&mut self, utterance: &Utterance, context_ms: u32) {
-        if context_ms == 0 || !utterance.is_prominent {
+        if context_ms == 0 {
             return;
         }
         let frame_count = (utterance.logged_end_frame - utterance.first_frame) as usize;
@@ -37,16 +37,30 @@ impl TurnAudio {
         }
     }
 
-    /// Takes the current words of the `logged` utterance, and removes it if they are not the caller's.
-    pub fn update_words(&mut self, logged: &UtteranceFinalized) {
-        let has_words = !logged.words.is_empty() && !logged.is_backchannel;
-        self.0.retain_mut(|utterance| {
-            let is_logged = utterance.first_frame == logged.first_frame && !logged.is_keypad;
-            if is_logged {
-                utterance.text = join_words(&logged.words);
+    /// Takes the words of the `logged` utterance and its revision. It is removed unless they are the caller's.
+    pub fn apply_final(&mut self, logged: &UtteranceFinalized) {
+        let index = self
+            .0
+            .iter()
+            .position(|other| other.first_frame == logged.first_frame);
+        let Some(index) = index.filter(|_| !logged.is_keypad) else {
+            return;
+        };
+        if logged.words.is_empty() || logged.is_backchannel {
+            self.0.remove(index);
+            return;
+        }
+        self.0[index].text = join_words(&logged.words);
+        if let Some(revision) = &logged.revision {
+            let mut words = &revision.words[..];
+            for earlier in self.0[..index].iter_mut().rev() {
+                if earlier.first_frame >= revision.first_frame {
+                    let start =
+                        words.partition_point(|word| word.first_frame < earlier.first_frame);
+                    (earlier.text, words) = (join_words(&words[start..]), &words[..start]);
+                }
             }
-            has_words || !is_logged
-        });
+        }
     }
 
     /// Removes the utterances that start before `frame`.

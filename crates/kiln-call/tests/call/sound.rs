@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::host::Host;
-use crate::session::{POLICY_NUMBER, Session};
+use crate::session::{POLICY_NUMBER, Session, assert_contains};
 use crate::worker_faults::get_last_utterance;
 
 /// Fills the caller's silence with white noise. `get_dbfs` gives its level for each frame.
@@ -73,6 +73,19 @@ fn steady_noise_delays_nothing() {
         let mut session = Session::open();
         add_noise(&mut session, move |_| dbfs);
         assert_conversation_is_unbroken(session);
+    }
+}
+
+#[test]
+fn request_for_consent_invites_the_key_only_in_loud_noise() {
+    for (dbfs, expected) in [(-60.0, "Do you approve?"), (-32.0, "To approve, press 1.")] {
+        let mut session = Session::start_with_open_claim();
+        add_noise(&mut session, move |_| dbfs);
+        session.send_silence(4_000);
+        assert_contains(
+            &session.take_confirmed_turn("i would like the payout"),
+            expected,
+        );
     }
 }
 

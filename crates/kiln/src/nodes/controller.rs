@@ -16,6 +16,9 @@ fn load_settings(context: &NodeContext) -> Result<Settings> {
     settings.agent_routes = config.settings.build_agent_routes()?;
     settings.call.desks = super::desks::load_desks(config)?;
     settings.agent_voices = super::speech_servers::build_agent_voices(config);
+    if config.settings.has_speech_models() {
+        super::speech::adjust_call_settings(&mut settings.call, section.get("call"));
+    }
     let share = context.compute_share();
     settings.admission.controller_count = share.peer_count;
     if section

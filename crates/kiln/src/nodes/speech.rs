@@ -1,12 +1,34 @@
 //! The parts of the nodes that use real speech models.
 
 use anyhow::Result;
+use kiln_call::policy::Preset;
 use kiln_cluster::{ClusterConfig, Host};
 use kiln_protocol::Audio;
 use kiln_protocol::node::Stage;
 use kiln_speech::{ModelStore, Recognizer, Settings, Synthesizer, Voice};
 
 use super::NodeContext;
+
+/// A score from words cannot hear that "yes" will go on, so the shortest wait is close to the goal.
+const BASE_WAIT_MS: u32 = 560;
+/// The recognizer mishears fragments. It decodes during this silence, so the final is no later.
+const UTTERANCE_SILENCE_MS: u32 = 360;
+
+/// Gives `settings` the defaults that suit the models, except for the keys that `table` has.
+pub(super) fn adjust_call_settings(
+    settings: &mut kiln_call::Settings,
+    table: Option<&toml::Value>,
+) {
+    if settings.turn.preset == Preset::Balanced {
+        settings.turn.base_wait_ms.get_or_insert(BASE_WAIT_MS);
+        if table
+            .and_then(|table| table.get("utterance_silence_ms"))
+            .is_none()
+        {
+            settings.utterance_silence_ms = UTTERANCE_SILENCE_MS;
+        }
+    }
+}
 
 pub(super) fn load_settings(config: &ClusterConfig) -> Result<Settings> {
     config.parse_section("speech", &config.settings.speech)

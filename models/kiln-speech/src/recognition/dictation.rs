@@ -5,10 +5,12 @@ use kiln_protocol::dialogue::AnswerKind;
 use kiln_protocol::split_transcript;
 use kiln_protocol::worker::{AsrRequest, EarlierUtterance, Word};
 
-use super::digits::{count_digits, is_number_word};
+use super::digits::{count_digits, find_announced_text, is_number_word};
 
 /// An utterance of at most this many words, next to digits, may be a misheard group.
 const MAX_GROUP_WORDS: usize = 4;
+/// The frames of a digit at an ordinary pace. A group that has more digits may be a loop of the decoder.
+const DIGIT_FRAMES: usize = 20;
 /// The whole number may have this many digits fewer than its groups. More is an omitted group.
 const MAX_MISSING_DIGITS: usize = 1;
 
@@ -37,26 +39,19 @@ fn ends_in_digits(text: &str) -> bool {
         && words.last().is_some_and(|word| is_number_word(word))
 }
 
-fn announces_number(text: &str) -> bool {
-    ["number", "number is", "policy is"]
-        .iter()
-        .any(|ending| text.ends_with(ending))
-}
-
 impl Dictation {
     pub fn new(options: &AsrRequest) -> Self {
         let utterances = options.earlier_utterances.clone();
         let texts = Vec::from_iter(utterances.iter().map(|utterance| &*utterance.text));
-        let may_be_group = |text: &str| {
-            !announces_number(text)
-                && (ends_in_digits(text) || split_words(text).len() <= MAX_GROUP_WORDS)
+        let may_be_group = |text: &str| match find_announced_text(text) {
+            Some(rest) => !rest.is_empty(),
+            None => ends_in_digits(text) || split_words(text).len() <= MAX_GROUP_WORDS,
         };
         let start_index =
             (texts.iter().rposition(|text| !may_be_group(text))).map_or(0, |index| index + 1);
         let has_begun = texts[start_index..].iter().any(|text| ends_in_digits(text))
-            || texts[..start_index]
-                .last()
-                .is_some_and(|text| announces_number(text));
+            || (texts[start_index.saturating_sub(1)..].iter())
+                .any(|text| find_announced_text(text).is_some());
         let expects_digits = options.expected_answer() == AnswerKind::Digits
             || (options.may_dictate_number() && has_begun);
         Self {
@@ -105,15 +100,19 @@ impl Dictation {
 
     /// Chooses between the text of the `whole` number and that of the `last` group alone. It does not
     /// know the number's length, which would tempt it to complete a number that the caller has not.
-    pub fn choose_words(&self, whole: &str, last: String) -> Recognition {
-        let (mut words, earlier) = (split_words(whole), self.list_words().join(" "));
-        // A later word that is not a digit, such as "sorry", must not be lost.
-        let is_last_clear = split_words(&last).len() > MAX_GROUP_WORDS + count_digits(&last);
-        let has_all_digits = count_digits(whole) + MAX_MISSING_DIGITS
-            >= count_digits(&earlier) + count_digits(&last);
+    pub fn choose_words(&self, whole: &str, last: String, last_frame_count: usize) -> Recognition {
+        let count_plausible =
+            |text: &str, frame_count: usize| count_digits(text).min(frame_count / DIGIT_FRAMES);
+        let earlier_count: usize = (self.get_groups().iter())
+            .map(|group| count_plausible(&group.text, group.audio.len() / FRAME_BYTES))
+            .sum();
+        let (mut words, whole_count) = (split_words(whole), count_digits(whole));
+        let has_all_digits = whole_count + MAX_MISSING_DIGITS
+            >= earlier_count + count_plausible(&last, last_frame_count);
         let has_new_digits =
-            count_digits(whole) > count_digits(&earlier) || count_digits(&last) > 0;
-        if is_last_clear
+            whole_count > count_digits(&self.list_words().join(" ")) || count_digits(&last) > 0;
+        let is_remark = split_words(&last).len() > MAX_GROUP_WORDS + count_digits(&last);
+        if is_remark
             || !(has_all_digits && has_new_digits && ends_in_digits(whole))
             || words.len() < 2
         {
@@ -122,7 +121,8 @@ impl Dictation {
                 revised_words: Vec::new(),
             };
         }
-        let last_count = split_words(&last).len().clamp(1, words.len() - 1);
+        let max_last_count = (2 * last_frame_count / DIGIT_FRAMES).clamp(1, words.len() - 1);
+        let last_count = split_words(&last).len().clamp(1, max_last_count);
         let text = words.split_off(words.len() - last_count).join(" ");
         let prefix = (self.utterances[..self.start_index].iter()).flat_map(|utterance| {
             spread_words(
@@ -167,7 +167,7 @@ mod tests {
     fn build_dictation(texts: &[&str]) -> Dictation {
         let utterances = texts.iter().zip(0..).map(|(text, index)| EarlierUtterance {
             first_frame: 100 * index,
-            audio: vec![0; 50 * FRAME_BYTES].into(),
+            audio: vec![0; 60 * FRAME_BYTES].into(),
             text: text.to_string(),
         });
         Dictation::new(&AsrRequest {
@@ -184,6 +184,7 @@ mod tests {
             (&["no"], (false, 0)),
             (&["sorry my policy number is"], (true, 0)),
             (&["sorry my policy number is", "for a to"], (true, 1)),
+            (&["my policy number is for a to"], (true, 1)),
             (
                 &["a pipe burst in my kitchen", "for a to", "one nine three"],
                 (true, 2),
@@ -206,13 +207,24 @@ mod tests {
         let Recognition {
             text,
             revised_words,
-        } = dictation.choose_words(whole, "Zero eleven.".into());
+        } = dictation.choose_words(whole, "Zero eleven.".into(), 60);
         assert_eq!(text, "zero seven");
         let located =
             (revised_words.iter()).map(|word| format!("{}{}", word.text, word.first_frame / 100));
         assert_eq!(
             Vec::from_iter(located).join(" "),
             "my0 number0 is0 four1 eight1 two1 one2 nine2 three2"
+        );
+    }
+
+    #[test]
+    fn loop_in_an_earlier_group_is_revised() {
+        let dictation = build_dictation(&["four eight two two two two two two"]);
+        let recognition =
+            dictation.choose_words("Four eight two, one nine.", "One nine.".into(), 60);
+        assert_eq!(
+            (&*recognition.text, recognition.revised_words.len()),
+            ("one nine", 3)
         );
     }
 
@@ -227,7 +239,7 @@ mod tests {
                 "Wait, I will find the letter.",
             ),
         ] {
-            let recognition = dictation.choose_words(whole, last.into());
+            let recognition = dictation.choose_words(whole, last.into(), 60);
             assert_eq!(
                 (&*recognition.text, recognition.revised_words.len()),
                 (last, 0)

@@ -30,6 +30,12 @@ pub(super) fn is_number_word(word: &str) -> bool {
     word.starts_with(|symbol: char| symbol.is_ascii_digit()) || names.any(|name| *name == word)
 }
 
+/// Returns the rest of `text` after words that introduce a number, if it has them.
+pub(super) fn find_announced_text(text: &str) -> Option<&str> {
+    let mut announcements = ["number is", "policy is", "policy number"].into_iter();
+    announcements.find_map(|words| Some(text.rsplit_once(words)?.1))
+}
+
 /// Counts the numerals in `text`, and one digit for each number word.
 pub(super) fn count_digits(text: &str) -> usize {
     (kiln_protocol::split_transcript(&text.replace('-', " ")))

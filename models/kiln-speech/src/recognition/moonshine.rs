@@ -8,7 +8,9 @@ use rten::{Model, NodeId, Value};
 use rten_tensor::Tensor;
 use serde::Deserialize;
 
-use super::digits::{DigitBias, EXPECTED_BIAS, REPAIR_BIAS, is_damaged_dictation};
+use super::digits::{
+    DigitBias, EXPECTED_BIAS, REPAIR_BIAS, find_announced_text, is_damaged_dictation,
+};
 use super::graphs::{extract_branch, rewrite_encoder};
 use super::repetition::{cut_runaway, remove_duplicates};
 use crate::ModelStore;
@@ -152,10 +154,14 @@ impl Moonshine {
             expects_digits,
             may_dictate_number,
         } = decoding.hints;
+        let text = String::from_iter(decoding.token_ids.iter().map(|id| &*self.tokens[*id]));
+        // After "policy number" alone, "is" is likelier than a digit.
+        let is_announced =
+            may_dictate_number && find_announced_text(&text).is_some() && !text.ends_with("number");
         if decoding.first_text.is_some() {
             self.digit_bias
                 .adjust_logits(&decoding.token_ids, REPAIR_BIAS, &mut logits);
-        } else if has_speech && expects_digits {
+        } else if has_speech && (expects_digits || is_announced) {
             self.digit_bias
                 .adjust_logits(&decoding.token_ids, EXPECTED_BIAS, &mut logits);
         }
@@ -167,12 +173,6 @@ impl Moonshine {
         if decoding.first_text.is_some() && self.digit_bias.is_other_word(token_id) {
             return Ok(decoding.first_text.take());
         }
-        let text = String::from_iter(
-            decoding
-                .token_ids
-                .iter()
-                .map(|id| self.tokens[*id].as_str()),
-        );
         // The last word of `text` is whole only if the next token starts another.
         let cut_text = (token_id == END_TOKEN || self.tokens[token_id].starts_with(' '))
             .then(|| cut_runaway(&text, decoding.duration_s))

@@ -25,7 +25,7 @@ const MAX_GROUP_FRAMES: usize = 250;
 /// The quiet frames that make a pause.
 const PAUSE_FRAMES: usize = 4;
 /// A final leaves at most this many quiet frames at its end undecoded.
-const MAX_UNDECODED_FRAMES: usize = 8;
+const MAX_UNDECODED_FRAMES: usize = 16;
 /// How long work in mid-speech yields to work that a reply waits for.
 const MID_SPEECH_SLACK: Duration = Duration::from_secs(1);
 const SPEECH_PROBABILITY: f32 = 0.5;
@@ -261,7 +261,7 @@ impl<B: Backend> Stream<B> {
                 text,
                 revised_words: Vec::new(),
             }),
-            Scope::LastGroup(whole) => Some(self.dictation.choose_words(whole, text)),
+            Scope::LastGroup(whole) => Some(self.dictation.choose_words(whole, text, pass.end)),
             Scope::Number => {
                 let extension = self.dictation.find_extension(&text);
                 if extension.is_none() {

@@ -75,12 +75,12 @@ impl Dialogue {
             TurnKind::Number | TurnKind::Correction if self.types_numbers => {
                 Some(caller.policy_number.clone())
             }
-            TurnKind::Answer if caller.refuses => offers_answer_keys.then(|| "2".into()),
+            TurnKind::Answer if caller.refuses => None,
             TurnKind::Answer if reply.question == Some(Question::Amount) => {
                 reply.offer_amount.map(|amount| amount.to_string())
             }
             TurnKind::Confirmation | TurnKind::Answer => offers_answer_keys.then(|| "1".into()),
-            TurnKind::Denial => offers_answer_keys.then(|| "2".into()),
+            TurnKind::Denial => text.contains("2 for no").then(|| "2".into()),
             _ => None,
         };
         let speech = (keys.map(Speech::from_keys))
