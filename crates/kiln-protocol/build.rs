@@ -10,6 +10,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .btree_map(["."])
         .boxed(".kiln.dialogue.Plan.consent")
         .boxed(".kiln.dialogue.Plan.transfer")
+        .field_attribute(".kiln.dialogue.Plan.next_step", "#[serde(skip)]")
         .boxed(".kiln.worker.Request.speech")
         .boxed(".kiln.ingest.EndCall.transfer")
         .boxed(".kiln.record.UtteranceFinalized.revision")

@@ -32,6 +32,7 @@ mod heard;
 mod limit;
 mod older_controller;
 mod panics;
+mod prepared_step;
 mod prompt_texts;
 mod reply;
 pub mod spoken;
@@ -176,15 +177,20 @@ impl<A: Agent> Dialogue for A {
     }
 
     fn run_step(&self, input: &StepInput) -> Result<StepOutput, StepError> {
-        let step = panics::catch_panic(|| {
-            let mut state: A::State = parse_state(input, A::VERSION, A::migrate_state)?;
-            let mut reply = self.build_reply(&mut state, input);
-            if let Some(next_input) = reply.build_follow_up_input(input) {
-                reply = reply.append_follow_up(self.build_reply(&mut state, &next_input));
-            }
-            finish_step(&state, A::VERSION, input, reply)
-        });
-        step.unwrap_or(Err(StepError::Panic))
+        let run_step = |input: &StepInput| {
+            let step = panics::catch_panic(|| {
+                let mut state: A::State = parse_state(input, A::VERSION, A::migrate_state)?;
+                let mut reply = self.build_reply(&mut state, input);
+                if let Some(next_input) = reply.build_follow_up_input(input) {
+                    reply = reply.append_follow_up(self.build_reply(&mut state, &next_input));
+                }
+                finish_step(&state, A::VERSION, input, reply)
+            });
+            step.unwrap_or(Err(StepError::Panic))
+        };
+        let mut output = run_step(input)?;
+        output.plan.next_step = prepared_step::prepare_next_step(input, &output, run_step);
+        Ok(output)
     }
 }
 

@@ -1,8 +1,9 @@
 //! Adapts a step to a controller of protocol version 2, so that an upgrade may replace the workers first.
 
-use kiln_protocol::dialogue::{HeardReply, Plan, StepInput, Trigger};
+use kiln_protocol::dialogue::{Plan, StepInput};
 
 use crate::Reply;
+use crate::prepared_step::build_input_after_reply;
 
 /// Such a controller transfers a call whose request for consent has any other template. It never says one.
 const KNOWN_TEMPLATES: [&str; 14] = [
@@ -36,20 +37,9 @@ pub(crate) fn adapt_plan(plan: &mut Plan, input: &StepInput) {
 impl Reply {
     /// Returns the input of the next step, if this reply to `input` holds a turn that the controller cannot hold.
     pub(crate) fn build_follow_up_input(&self, input: &StepInput) -> Option<StepInput> {
-        (is_controller_older(input) && self.plan.is_provisional()).then(|| {
-            let word_count = self.text.split_whitespace().count() as u32;
-            StepInput {
-                caller_number: input.caller_number.clone(),
-                trigger: Trigger::ActionResult.into(),
-                pending_ending: input.pending_ending,
-                heard: vec![HeardReply {
-                    text: self.text.clone(),
-                    heard_word_count: word_count,
-                    word_count_before_turn: word_count,
-                    ..Default::default()
-                }],
-                ..Default::default()
-            }
+        (is_controller_older(input) && self.plan.is_provisional()).then(|| StepInput {
+            pending_ending: input.pending_ending,
+            ..build_input_after_reply(input, &self.text)
         })
     }
 
@@ -70,7 +60,7 @@ impl Reply {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Action, Agent, Consent, Dialogue, Prompts, Template};
+    use crate::{Action, Agent, Consent, Dialogue, Prompts, Template, Trigger};
 
     use super::*;
 

@@ -27,6 +27,9 @@ struct Arguments {
     /// One run for each.
     #[arg(long, default_value = "1", value_delimiter = ',')]
     seeds: Vec<u64>,
+    /// The median delay of each message. Separate virtual machines have about 5.
+    #[arg(long, default_value_t = 0)]
+    hop_ms: u64,
     /// Runs at a time.
     #[arg(long, default_value = "3")]
     threads: NonZeroUsize,
@@ -46,7 +49,13 @@ fn main() -> anyhow::Result<()> {
             faults: Vec::new(),
             ..workload.clone()
         };
-        Scenario::for_benchmark(workload, profile.clone(), arguments.calls, settings.clone())
+        Scenario::for_benchmark(
+            workload,
+            profile.clone(),
+            arguments.calls,
+            Duration::from_millis(arguments.hop_ms),
+            settings.clone(),
+        )
     });
     let scenarios = scenarios.map(|scenario| {
         (workload.faults.iter()).fold(scenario, |scenario, fault| {

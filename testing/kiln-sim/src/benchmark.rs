@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use kiln_bench::{Schedule, Workload};
 use kiln_controller::Settings;
-use kiln_models::Profile;
+use kiln_models::{LogNormal, Profile};
 use kiln_protocol::node::Stage;
 use kiln_protocol::{Timestamp, ZONE_COUNT};
 use kiln_store::MemoryDisk;
 
-use crate::environment::{Disk, DiskKey};
+use crate::environment::{Disk, DiskKey, SimulationRng};
 use crate::process::CALLER_START_TIME;
 use crate::world::World;
 use crate::{Action, Coverage, Fault, NodeKind, Scenario, ScenarioClass, Target, Trigger};
@@ -21,11 +21,18 @@ use crate::{Action, Coverage, Fault, NodeKind, Scenario, ScenarioClass, Target, 
 pub struct Benchmark {
     /// The workers of each of [`Stage::ALL`].
     pub worker_counts: [u32; Stage::ALL.len()],
+    /// The median time that is added to each message. Its 90th percentile is twice that.
+    pub hop_delay: Duration,
     /// The settings of each controller.
     pub settings: Settings,
 }
 
 impl Benchmark {
+    pub(crate) fn draw_hop_delay(&self, rng: &mut SimulationRng) -> Duration {
+        let factor = LogNormal::new(1.0, 3.5).expect("`p50` is positive and at most `p99`");
+        self.hop_delay.mul_f64(factor.sample(rng))
+    }
+
     /// Lists the workers after each zone's first, in the order of [`NodeKind::index`]. Every stage
     /// gets as many as the largest, so some have nothing to run.
     pub(crate) fn list_further_workers(&self) -> impl Iterator<Item = NodeKind> + use<> {
@@ -75,6 +82,7 @@ impl Scenario {
         workload: Workload,
         profile: Profile,
         call_count: u32,
+        hop_delay: Duration,
         mut settings: Settings,
     ) -> Self {
         let duration_s = workload.phases.iter().map(|phase| phase.duration_s).sum();
@@ -85,6 +93,7 @@ impl Scenario {
             call_count,
             benchmark: Some(Benchmark {
                 worker_counts: profile.size_fleet(call_count).to_array(),
+                hop_delay,
                 settings,
             }),
             profile: Arc::new(profile),

@@ -313,6 +313,9 @@ fn draw_latency(environment: &mut Environment, nodes: [NodeKind; 2]) -> Duration
         _ => 1200,
     };
     let mut latency = environment.draw_delay(50..max_latency_us);
+    if let Some(benchmark) = &environment.scenario.benchmark {
+        latency += benchmark.draw_hop_delay(&mut environment.rng);
+    }
     if environment.faults.has_fault(nodes[0], Action::SlowLink) {
         latency += Duration::from_millis(250);
     }

@@ -17,6 +17,8 @@ use crate::{Context, Output, RequestBody, RequestId, SpeculationMode};
 
 /// A longer reply counts as a failure of `reasoning`.
 const MAX_REPLY_BYTES: usize = 16 * 1024;
+/// From this confidence, finishing an early attempt takes no more slot time than repeating it.
+const MIN_KEPT_CONFIDENCE: f32 = 0.03;
 
 /// A step that `reasoning` has started and whose plan is not committed.
 #[derive(Debug)]
@@ -129,8 +131,9 @@ impl Call {
             && self.reasoning_backoff.failure_count == 0;
         let start_at =
             self.estimate_wait_end(turn.wait.shorten(context.settings.reasoning_lead_ms));
-        // A low score has lengthened the wait, so the attempt would probably be wasted.
+        // A low score has lengthened the wait, so the attempt would almost surely be wasted.
         if context.now < start_at
+            && turn.confidence < MIN_KEPT_CONFIDENCE
             && self
                 .attempt
                 .as_ref()
@@ -268,6 +271,14 @@ impl Call {
             attempt.consent_step = Some(reply.complete_step(&mut attempt.reply, plan));
         } else {
             let outcome_text = self.consents.speech.build_outcome_text(&attempt.input);
+            if let Some(step) = (self.prepared_step.take())
+                .filter(|step| step.input == attempt.input && outcome_text.is_empty())
+            {
+                attempt.plan = Some(*step.plan);
+                self.attempt = Some(attempt);
+                self.wakeup.wake_at(context.now);
+                return self.accept_plan(context);
+            }
             let body = RequestBody::Reasoning {
                 input: attempt.input.clone(),
                 reply_prefix: (reply_prefix.as_deref())
@@ -311,7 +322,16 @@ impl Call {
         attempt.plan = words.plan;
         if attempt.reply.len() > MAX_REPLY_BYTES {
             self.fail_attempt(context);
-        } else if let Some(plan) = &mut attempt.plan {
+        } else {
+            self.accept_plan(context);
+        }
+    }
+
+    /// Checks the attempt's new plan, if it has one, and adds its request for consent to the reply.
+    fn accept_plan(&mut self, context: &mut Context) {
+        if let Some(attempt) = &mut self.attempt
+            && let Some(plan) = &mut attempt.plan
+        {
             let byte_count = plan.encoded_len() + attempt.input.encoded_len();
             match (self.history.check_log_space("the step", byte_count)).and_then(|()| {
                 (self.consents).build_planned_request(attempt.id, plan, self.line.frame_count)
@@ -390,7 +410,8 @@ impl Call {
         } else {
             Kind::StepStarted
         };
-        let plan = plan.unwrap_or_default();
+        let mut plan = plan.unwrap_or_default();
+        self.prepared_step = plan.next_step.take();
         if consent.is_some() && plan.consent.is_none() {
             // The agent has not seen them.
             input.results.clear();

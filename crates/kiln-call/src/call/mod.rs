@@ -79,6 +79,8 @@ pub struct Call {
     /// When a gateway last reported that the call's move waits for the carrier.
     move_reported_at: Timestamp,
     attempt: Option<Box<Attempt>>,
+    /// What the agent has planned with the last committed step for the next one.
+    prepared_step: Option<Box<kiln_protocol::dialogue::PreparedStep>>,
     closing_step: Option<Box<ClosingStep>>,
     /// Failures of `reasoning` since the last commit.
     reasoning_backoff: Backoff,
@@ -151,6 +153,7 @@ impl Call {
             actions: Actions::new(call_id, context.now + key_lifetime),
             consents: Consents::new(call_id),
             attempt: None,
+            prepared_step: None,
             closing_step: None,
             reasoning_backoff: Backoff::default(),
             durable_step: None,

@@ -231,6 +231,35 @@ fn known_issue_pause_after_a_complete_clause_is_not_interrupted() {
 }
 
 #[test]
+fn held_yes_needs_no_second_request_unless_its_controller_changes() {
+    for (has_takeover, expected_count) in [(false, 0), (true, 1)] {
+        let mut session = Session::start_after_greeting();
+        session.take_turn(crate::session::POLICY_NUMBER);
+        session.say_confirmed_turn("my kitchen flooded");
+        session.wait_for_agent();
+        let count_requests = |session: &Session| {
+            session.host.request_counts[kiln_protocol::node::Stage::Reasoning as usize]
+        };
+        let (request_count, entry_count) =
+            (count_requests(&session), session.host.stages.ledger.len());
+        if has_takeover {
+            session.host.take_over(true, false);
+        }
+        let held_ms = session.wait_until(|session| session.host.stages.ledger.len() > entry_count);
+        assert!(held_ms >= 1_700, "held for {held_ms} ms");
+        assert_eq!(count_requests(&session) - request_count, expected_count);
+        session.wait_for_words("else?");
+        assert!(
+            session
+                .list_turns()
+                .iter()
+                .all(|step| step.plan.next_step.is_none())
+        );
+        session.finish_call();
+    }
+}
+
+#[test]
 fn yes_that_is_qualified_after_a_pause_has_no_consequence() {
     let requests = [
         (
