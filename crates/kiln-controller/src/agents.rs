@@ -7,8 +7,8 @@ use kiln_liveness::Budget;
 use kiln_protocol::dialogue::AgentId;
 use kiln_protocol::node::{NodeStatus, Problem, Stage};
 use kiln_protocol::record::{Record, record};
-use kiln_protocol::worker::{Request, Response, request};
-use kiln_protocol::{DEFAULT_AGENT, DEFAULT_LANGUAGE, Timestamp, normalize_dialled_number};
+use kiln_protocol::worker::{Request, Response, SpeechOptions, request};
+use kiln_protocol::{DEFAULT_AGENT, Timestamp, normalize_dialled_number};
 
 use crate::AgentVoices;
 use crate::admission::{Admission, AgentBudget};
@@ -96,7 +96,7 @@ impl Agents {
     fn set_voices(&mut self, name: &str, voices: AgentVoices) {
         let index = self.get_agent(name).index as usize;
         let (agent, pools) = (&mut self.agents[index], &mut self.speech_pools);
-        let voice = &voices.default;
+        let voice = voices.get_voice(voices.get_first_language(None));
         for (stage, name) in [(Stage::Asr, &voice.asr_pool), (Stage::Tts, &voice.tts_pool)] {
             let Some(name) = name.clone() else { continue };
             let index = (pools.iter()).position(|pool| pool.stage == stage && pool.name == name);
@@ -268,15 +268,8 @@ impl Agents {
         language: Option<String>,
         mut request: Request,
     ) -> Request {
-        let build_options = |stage| {
-            let agent = &self.agents[agent.index as usize];
-            let language = (language.as_ref().or(agent.language.as_ref())).or(agent
-                .voices
-                .default
-                .language
-                .as_ref());
-            (agent.voices).build_options(stage, language.map_or(DEFAULT_LANGUAGE, String::as_str))
-        };
+        let build_options =
+            |stage| self.agents[agent.index as usize].build_options(stage, language.as_deref());
         match request.kind {
             Some(request::Kind::Asr(_)) => request.speech = build_options(Stage::Asr),
             Some(request::Kind::Tts(_)) => request.speech = build_options(Stage::Tts),
@@ -305,7 +298,7 @@ impl Agents {
             set.needs_synthesis |= is_outdated;
             if set.synthesis.is_none() && std::mem::take(&mut set.needs_synthesis) {
                 let agent = &mut self.agents[set.agent.index as usize];
-                let options = agent.voices.build_options(Stage::Tts, &set.texts.language);
+                let options = agent.build_options(Stage::Tts, Some(&set.texts.language));
                 let first_request_id = index * PromptKind::ALL.len();
                 let synthesis =
                     PromptSynthesis::start(&set.texts, options, first_request_id, scheduler, now);
@@ -368,6 +361,16 @@ impl Agents {
 }
 
 impl Agent {
+    /// `language` is one of those that the agent has declared, or `None` for the first.
+    fn build_options(&self, stage: Stage, language: Option<&str>) -> Option<Box<SpeechOptions>> {
+        let declared = self.language.as_deref();
+        let language = language.filter(|_| language != declared);
+        (self.voices).build_options(
+            stage,
+            language.unwrap_or(self.voices.get_first_language(declared)),
+        )
+    }
+
     fn starts_with(&self, set: &PromptSet) -> bool {
         self.language.as_ref() == Some(&set.texts.language)
     }

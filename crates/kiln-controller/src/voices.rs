@@ -33,12 +33,21 @@ fn get_primary_subtag(tag: &str) -> &str {
 }
 
 impl AgentVoices {
+    /// Returns the settings of `language`.
+    pub(crate) fn get_voice(&self, language: &str) -> &Voice {
+        (self.languages.get(language))
+            .or(self.languages.get(get_primary_subtag(language)))
+            .unwrap_or(&self.default)
+    }
+
+    /// Returns the language in which calls start. The cluster file overrides the `declared` one.
+    pub(crate) fn get_first_language<'a>(&'a self, declared: Option<&'a str>) -> &'a str {
+        (self.default.language.as_deref().or(declared)).unwrap_or(DEFAULT_LANGUAGE)
+    }
+
     /// Returns the options of a request to `stage` in `language`, unless they are all the default.
     pub(crate) fn build_options(&self, stage: Stage, language: &str) -> Option<Box<SpeechOptions>> {
-        let primary_subtag = get_primary_subtag(language);
-        let voice = (self.languages.get(language))
-            .or(self.languages.get(primary_subtag))
-            .unwrap_or(&self.default);
+        let (voice, primary_subtag) = (self.get_voice(language), get_primary_subtag(language));
         let tag = (voice.language.as_deref())
             .filter(|tag| get_primary_subtag(tag) == primary_subtag)
             .unwrap_or(language);

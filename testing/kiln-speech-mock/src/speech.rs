@@ -1,10 +1,13 @@
 //! The mock's models, which read and write scripted audio.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use kiln_audio::SAMPLE_RATE_HZ;
-use kiln_models::script::{ScriptFrame, StreamDecoder, encode_fixed_prompt};
+use kiln_models::script::{AgentWordFrame, ScriptEncoder, ScriptFrame, StreamDecoder, WordText};
 
 /// The voice that every protocol refuses.
 pub(crate) const UNKNOWN_VOICE: &str = "unknown";
+const WORD_FRAMES: u8 = 18;
 
 pub(crate) struct Word {
     pub text: String,
@@ -18,17 +21,39 @@ fn convert_to_seconds(sample_count: u64) -> f64 {
     sample_count as f64 / f64::from(SAMPLE_RATE_HZ)
 }
 
+/// A server knows no turn or epoch. Each text is labelled as a reply of its own, which a scripted caller can interrupt.
 pub(crate) fn synthesize_words(text: &str) -> Vec<Word> {
-    let audio = encode_fixed_prompt(text, 0).into_flattened();
-    let length = audio.len() / text.split_whitespace().count().max(1);
+    static TEXT_COUNT: AtomicU32 = AtomicU32::new(1);
+    let (turn, mut encoder) = (
+        TEXT_COUNT.fetch_add(1, Ordering::Relaxed),
+        ScriptEncoder::new(0),
+    );
     let words = text
         .split_whitespace()
-        .enumerate()
-        .map(|(index, text)| Word {
-            text: text.into(),
-            start_s: convert_to_seconds((index * length) as u64),
-            end_s: convert_to_seconds(((index + 1) * length) as u64),
-            audio: audio[index * length..][..length].into(),
+        .zip(0..=u16::MAX)
+        .map(|(text, word_index)| {
+            let first_index = u32::from(word_index) * u32::from(WORD_FRAMES);
+            let frames = (0..WORD_FRAMES).map(|position| {
+                encoder.encode_frame(&ScriptFrame::Agent(AgentWordFrame {
+                    text: WordText::new(text),
+                    word_index,
+                    position,
+                    frame_count: WORD_FRAMES,
+                    frame_index: first_index + u32::from(position),
+                    turn,
+                    ..Default::default()
+                }))
+            });
+            let audio = Vec::from_iter(frames).into_flattened();
+            let [start_s, end_s] = [0, 1].map(|count| {
+                convert_to_seconds((u64::from(word_index) + count) * audio.len() as u64)
+            });
+            Word {
+                text: text.into(),
+                start_s,
+                end_s,
+                audio,
+            }
         });
     words.collect()
 }

@@ -2,7 +2,7 @@
 
 use kiln_protocol::record::{AttemptTiming, EpochCause, record::Kind};
 use kiln_protocol::worker::AudioChunk;
-use kiln_protocol::{FRAME_BYTES, FRAME_DURATION};
+use kiln_protocol::{FRAME_BYTES, FRAME_DURATION, has_word_times};
 
 use super::Call;
 use super::attempt::Attempt;
@@ -91,6 +91,8 @@ impl Call {
         }
         context.metrics.synthesized_frames += (chunk.audio.len() / FRAME_BYTES) as u64;
         let is_awaited = !is_running && (clip.start_index.is_some() || clip.get_audio().is_empty());
+        self.playout.has_untimed_clause |=
+            !chunk.word_frame_counts.is_empty() && !has_word_times(&chunk.word_frame_counts);
         match clip.handle_chunk(chunk, self.requester.epoch, context) {
             Err(_) => self.raise_epoch(EpochCause::StageFailure, context.now, context),
             Ok(Some(timed)) => self.append_record(Kind::SegmentTimed(timed), context),
@@ -98,6 +100,11 @@ impl Call {
             Ok(None) => {}
         }
         self.advance_state(context);
+    }
+
+    /// Returns whether the next clause may come without word times.
+    pub(super) fn lacks_word_times(&self, context: &Context) -> bool {
+        self.playout.has_untimed_clause || self.history.get_prompts(context).lacks_word_times()
     }
 
     /// Gives each clause the language of its plan, which may arrive after its words.

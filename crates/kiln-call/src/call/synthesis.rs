@@ -136,7 +136,7 @@ impl Call {
         let settings = &context.settings;
         let start_at = self.estimate_wait_end(turn.wait.shorten(settings.synthesis_lead_ms));
         let reply_due = self.estimate_reply_due(turn.wait, context);
-        let lacks_word_times = self.history.get_prompts(context).lacks_word_times();
+        let lacks_word_times = self.lacks_word_times(context);
         let attempt = self.attempt.as_mut()?;
         let start_at = match attempt.plan {
             Some(_) => start_at,
@@ -195,7 +195,7 @@ impl Call {
         }
         self.extend_open_step(context);
         let is_first = self.playout.clips.iter().all(|clip| clip.step_id.is_none());
-        let lacks_word_times = self.history.get_prompts(context).lacks_word_times();
+        let lacks_word_times = self.lacks_word_times(context);
         let reply = &mut self.history.replies[index];
         let text = ReplyText {
             id: reply.id,

@@ -81,6 +81,8 @@ pub(crate) struct Playout {
     /// About when a failover interrupted the reply, until that continues. Its next clause is due
     /// from then, so it precedes the later clauses of the calls that have had no interruption.
     pub interrupted_at: Option<Timestamp>,
+    /// A clause has come without word times, although the prompts may have them.
+    pub has_untimed_clause: bool,
 }
 
 #[derive(Debug)]

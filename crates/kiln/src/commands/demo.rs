@@ -50,6 +50,9 @@ pub(crate) struct Arguments {
     /// The models [default: simulated]
     #[arg(long, value_enum)]
     models: Option<ModelKind>,
+    /// With speech models: change a setting of the cluster, such as those of a speech server
+    #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
+    overrides: Vec<kiln_cluster::Override>,
     #[command(flatten)]
     options: CallOptions,
 }
@@ -60,8 +63,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             arguments.script.is_none(),
             "--script needs simulated models"
         );
-        return spoken::run(&arguments.options);
+        return spoken::run(&arguments.options, arguments.overrides);
     }
+    ensure!(
+        arguments.overrides.is_empty(),
+        "--set needs --models speech"
+    );
     let script = Script::load(
         arguments
             .script

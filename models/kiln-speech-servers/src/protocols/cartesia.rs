@@ -46,7 +46,7 @@ impl SynthesisCodec for Cartesia {
             "model_id": server.settings.model,
             // A transcript may contain markup, which a caller's words must not become.
             "transcript": clause.text.replace(['<', '>'], " "),
-            "voice": {"id": server.get_voice(clause)},
+            "voice": {"mode": "id", "id": server.get_voice(clause)},
             "language": get_language_code(clause.language),
             "output_format": {"container": "raw", "encoding": "pcm_mulaw", "sample_rate": 8000},
             "add_timestamps": true,

@@ -64,3 +64,14 @@ fn playout_loss_in_the_terms_voids_the_answer_wherever_their_clause_starts() {
         }
     }
 }
+
+#[test]
+fn terms_are_a_clause_of_their_own_after_any_untimed_clause() {
+    let [_, mut session, _] = start_requests("question");
+    session.listen_to_reply();
+    session.say_sentence("payout");
+    session.wait_for_words("Do you approve?");
+    session.send_silence(100);
+    session.say_sentence("yes");
+    assert_eq!(session.settle_call(), [Succeeded]);
+}

@@ -291,3 +291,18 @@ fn speech_requests_go_to_the_pool_and_voice_of_their_language() {
     let request = agents.address_request(Default::default(), 0, Some("es".into()), request);
     assert_eq!(request.speech, options);
 }
+
+#[test]
+fn language_of_the_cluster_file_overrides_that_of_the_agent() {
+    let mut voices = crate::AgentVoices::default();
+    voices.default.language = Some("de".into());
+    let voices = [(kiln_protocol::DEFAULT_AGENT.into(), voices)].into();
+    let texts = kiln_agent::Prompts::with_greeting("Guten Tag.");
+    let agents = crate::agents::Agents::new(Default::default(), voices, &texts);
+    let request = Request {
+        kind: Some(request::Kind::Asr(Default::default())),
+        ..Default::default()
+    };
+    let request = agents.address_request(Default::default(), 0, None, request);
+    assert_eq!(request.speech.unwrap().language(), "de");
+}

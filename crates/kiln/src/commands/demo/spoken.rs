@@ -29,7 +29,10 @@ const TURNS: [(TurnKind, &str); 8] = [
     (TurnKind::Goodbye, "Thank you, goodbye."),
 ];
 
-pub(super) fn run(options: &CallOptions) -> Result<ExitCode> {
+pub(super) fn run(
+    options: &CallOptions,
+    overrides: Vec<kiln_cluster::Override>,
+) -> Result<ExitCode> {
     options.record.as_deref().map(check_writable).transpose()?;
     let store = ModelStore::new(None)?;
     store.fetch_cluster_models()?;
@@ -48,6 +51,7 @@ pub(super) fn run(options: &CallOptions) -> Result<ExitCode> {
         calls: kiln_speech::CALLS_PER_CORE,
         models: Some(ModelKind::Speech),
         has_gateways: options.transport != TransportKind::Ingest,
+        overrides,
         ..LocalOptions::default()
     })?;
     let cluster = &local_cluster.cluster;
