@@ -183,7 +183,11 @@ impl Call {
             handover_frame_count: None,
             is_speech_interrupted: false,
             unsaved_state_position: None,
-            caller_silence: Duration::MAX,
+            // The caller of a moved call may be in a pause inside her sentence.
+            caller_silence: match source {
+                CallSource::New { .. } | CallSource::Local => Duration::MAX,
+                _ => Duration::ZERO,
+            },
             requested_end: None,
             ending: None,
         }

@@ -80,6 +80,8 @@ pub enum Action {
     SlowLink,
     /// Blocks what the first target sends to the other targets.
     BlockLink,
+    /// Delays what the first target sends to the other targets by 700 ms. Only tests use it.
+    DelayLink,
     /// Closes the targets' connections and drops the messages in flight.
     ResetConnections,
     /// Delays each of the targets' messages by up to 300 ms, which reorders their connections.
@@ -139,6 +141,12 @@ impl ActiveFaults {
         self.0
             .iter()
             .any(|(_, action, targets)| action.ends_process() && targets.contains(&node))
+    }
+
+    pub(crate) fn is_link_delayed(&self, sender: NodeKind, receiver: NodeKind) -> bool {
+        self.0.iter().any(|(_, action, targets)| {
+            *action == Action::DelayLink && targets[0] == sender && targets.contains(&receiver)
+        })
     }
 
     pub(crate) fn is_blocked(&self, sender: NodeKind, receiver: NodeKind) -> bool {

@@ -319,6 +319,9 @@ fn draw_latency(environment: &mut Environment, nodes: [NodeKind; 2]) -> Duration
     if environment.faults.has_fault(nodes[0], Action::SlowLink) {
         latency += Duration::from_millis(250);
     }
+    if environment.faults.is_link_delayed(nodes[0], nodes[1]) {
+        latency += Duration::from_millis(700);
+    }
     while is_lossy && environment.rng.random_bool(0.1) {
         latency += RETRANSMISSION_TIMEOUT;
     }

@@ -67,3 +67,28 @@ fn calls_leave_a_controller_that_alone_lacks_a_stage() {
         assert!(get_count("controller.takeovers") > 0, "{stage:?}");
     }
 }
+
+/// With one replica lost, a controller needs both of its other links for every acknowledgement.
+#[test]
+fn calls_leave_a_controller_whose_link_to_a_needed_replica_is_late() {
+    let mut scenario = Scenario::new(1, Duration::from_secs(35));
+    (scenario.protocol, scenario.call_count) = (Protocol::Sip, 12);
+    let faults = [
+        (8, Action::Pause, vec![NodeKind::Log(0)]),
+        (
+            10,
+            Action::DelayLink,
+            vec![NodeKind::Controller(1), NodeKind::Log(2)],
+        ),
+    ];
+    (scenario.faults).extend(faults.map(|(start_s, action, nodes)| Fault {
+        trigger: Trigger::Start,
+        delay: Duration::from_secs(start_s),
+        duration: Duration::from_secs(20),
+        action,
+        target: Target::Nodes(nodes),
+    }));
+    let outcome = run_scenario(&scenario);
+    assert_eq!(outcome.failures, []);
+    assert!(outcome.coverage.0["controller.takeovers"] > 0);
+}
