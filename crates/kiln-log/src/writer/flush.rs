@@ -41,7 +41,7 @@ impl Writer {
         (self.groups.iter()).any(|group| !group.deferred_calls.is_empty())
     }
 
-    /// Lists the log groups in which entries wait for the window, or for a quorum for over `max_delay`.
+    /// Lists the log groups in which entries have waited for the window, or for a quorum, for over `max_delay`.
     pub fn list_late_groups(
         &self,
         now: Timestamp,
@@ -49,7 +49,11 @@ impl Writer {
     ) -> impl Iterator<Item = u16> {
         (self.group_indexes.iter()).filter_map(move |(&log_group, &index)| {
             let group = &self.groups[usize::from(index)];
-            (!group.deferred_calls.is_empty() || group.compute_queue_delay(now) > max_delay)
+            let window_delay = group.deferring_since.map(|time| now - time);
+            (window_delay
+                .unwrap_or_default()
+                .max(group.compute_queue_delay(now))
+                > max_delay)
                 .then_some(log_group)
         })
     }
@@ -93,6 +97,8 @@ impl Writer {
         }
         let deferred_interval = self.compute_deferred_interval();
         for group in &mut self.groups {
+            group.deferring_since =
+                (!group.deferred_calls.is_empty()).then(|| group.deferring_since.unwrap_or(now));
             if group.batch.byte_count() > 0
                 && (group.is_batch_urgent || now >= group.flushed_at + deferred_interval)
             {

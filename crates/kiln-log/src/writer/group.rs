@@ -304,7 +304,9 @@ pub(super) struct Group {
     pub is_congested: bool,
     /// The calls whose entries wait for the window, each with its priority and its start in Unix milliseconds.
     pub deferred_calls: BinaryHeap<Reverse<(Priority, u64, CallKey)>>,
-    /// The same for [`Priority::Background`], in the order of arrival.
+    /// Since when `deferred_calls` has had an entry.
+    pub deferring_since: Option<Timestamp>,
+    /// The calls that wait with [`Priority::Background`], in the order of arrival.
     pub background_calls: VecDeque<CallKey>,
     /// The sequences of recent batches whose runs are all committed, each at its remainder. Further
     /// votes on them change nothing.
