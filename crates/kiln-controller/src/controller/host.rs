@@ -46,6 +46,7 @@ impl Controller {
         }
         self.admission.reservations.release_slot(index);
         self.scheduler.remove_call(index, self.context.now);
+        self.late_backlogs.remove_call(index);
         let handle = self.calls.remove(index).handle;
         if self.drain.is_some() {
             self.writer.broadcast_call_audio(handle);

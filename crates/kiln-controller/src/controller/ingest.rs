@@ -124,7 +124,9 @@ impl Controller {
             let (call_index, position) = groups.heads[head_index];
             let group = groups.get_group(frames, position);
             for run in group.chunk_by(|left, right| left.leg == right.leg) {
-                self.handle_frames(call_index as usize, client_index, run)?;
+                if !self.defer_late_frames(call_index as usize, client_index, run) {
+                    self.handle_frames(call_index as usize, client_index, run)?;
+                }
             }
         }
         self.frame_groups = groups;

@@ -4,6 +4,7 @@ mod handover;
 mod hang_ups;
 mod host;
 mod ingest;
+mod late_backlogs;
 mod opening;
 mod shedding;
 mod sources;
@@ -64,6 +65,7 @@ pub struct Controller {
     operator_tools: OperatorTools,
     admission: Admission,
     shedding: shedding::Shedding,
+    late_backlogs: late_backlogs::LateBacklogs,
     /// Shared by all calls, and empty between inputs.
     media_effects: Vec<kiln_media::Effect>,
     /// Indexes of the calls whose term has started and whose records are not decoded yet.
@@ -117,6 +119,7 @@ impl Controller {
             scheduler,
             admission: Admission::new(settings.admission, now),
             shedding: Default::default(),
+            late_backlogs: Default::default(),
             media_effects: Vec::new(),
             restoration_queue: VecDeque::new(),
             restoration_backlog_end: now,
@@ -261,6 +264,7 @@ impl Controller {
             self.advance_hang_ups();
             self.advance_drain();
             self.advance_shedding();
+            self.advance_late_backlogs();
             self.release_calls_without_workers();
         }
         self.advance_admission();

@@ -60,6 +60,12 @@ impl Controller {
         route: Route,
         resume: &Resume,
     ) -> Result<(), Removed> {
+        // The source may be that of the backlog, and resends from the frames that have been handled.
+        if let Err(removed) = self.handle_late_backlog(index) {
+            self.clients
+                .refuse_stream(route, RefusalReason::Unavailable);
+            return Err(removed);
+        }
         let attachment = self.build_attachment(route, resume);
         let (hosted, now) = (&mut self.calls[index], self.context.now);
         // A carrier identifies the call of a copy by its id alone.

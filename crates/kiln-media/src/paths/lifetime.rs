@@ -130,6 +130,14 @@ impl MediaPaths {
             && ![self.ownership.source, self.merger.get_feed()].contains(&source.get_number())
     }
 
+    /// Returns the route of source `number` if the carrier has left it, and its frames may wait for some seconds.
+    pub fn find_retired_route(&self, now: Timestamp, number: u32) -> Option<Route> {
+        let source = (self.sources.iter()).find(|source| source.get_number() == number)?;
+        let has_time = (source.overdue_since).is_none_or(|time| now - time < SOURCE_TIMEOUT / 2);
+        let is_serving = [self.ownership.source, self.merger.get_feed()].contains(&number);
+        (source.route).filter(|_| has_time && !is_serving && self.is_retired(source))
+    }
+
     /// Returns whether the failure of client `client_index` needs no further decision in this call.
     pub fn has_left_client(&self, client_index: u32) -> bool {
         (self.sources.iter())
