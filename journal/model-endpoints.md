@@ -31,5 +31,24 @@ A mock server with 12 slots and a first token after 400 ms, and 120 callers who 
 
 No turn went unanswered. The goal was a p90 within 10% of the unloaded one, and it is 10.5% above in the longer pair of runs.
 
-**An unknown limit is found too late.** Calls are admitted before their load appears, and an excess of under a half is not shed.
-They stay slow until enough have ended, so a server with a limit needs `max_concurrency`.
+## An unknown limit
+
+Calls are admitted 10 to 20 s before their load appears, and an excess of under a half is not shed. So the first 429 came too late.
+
+| Option | Verdict |
+|---|---|
+| Slow start from a few slots | A cold cluster would refuse about a quarter of a 30 s ramp at a server without any limit (counted) |
+| One worker measures and the controllers pass the result on | A new message, and a burst as large as the whole limit from one process |
+| Probe once calls overlap | In a larger cluster, the excess is admitted by then |
+| A rise of latency as the sign of a queue | Hosted models vary by more than a short queue adds, and a wrong limit refuses calls. Not built, so such a server needs `max_concurrency` |
+| **All workers probe at the same times of the wall clock** | Chosen. What each gets accepted adds up to the limit. The lowest of three rounds counts, because a worker may be alone in one |
+
+The same mock, answering 429 with `Retry-After: 2`, for 110 s on shared cores. A run has about 350 turns, so its p90 varies by about 60 ms.
+
+| Seeds 1; 2; 3 | Calls | p90 ms |
+|---|---|---|
+| No limit at the server | 60 | 940; 1,082; 936 |
+| 12 slots, without probes | 95; 90 | 1,827; 1,382 |
+| 12 slots, with probes | 59; 59; 58 | 980; 1,024; 1,075 |
+
+Clocks that differ by over about 100 ms give uneven parts, and by more than a probe's duration too many slots. The 429s of calls then lower them as before.

@@ -5,6 +5,7 @@
 //! An adapter supplies only a [`Client`] for its protocol.
 
 mod failure;
+mod measurement;
 mod state;
 
 use std::num::NonZeroU32;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use crate::failure::{BoxError, Failure, NoCapacity, parse_retry_after};
+use crate::measurement::{MeasurementFactory, prepare_measurement};
 use crate::state::EndpointState;
 pub use crate::state::Share;
 
@@ -61,6 +63,7 @@ struct SharedCapacity {
     limits: Vec<Option<NonZeroU32>>,
     states: Mutex<Vec<EndpointState>>,
     on_change: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    start_measurement: Option<MeasurementFactory>,
 }
 
 impl Capacity {
@@ -92,6 +95,14 @@ impl Capacity {
         }
     }
 
+    /// Finds the first endpoint's limit with probes, unless that is configured. `unix_time` is the
+    /// wall clock at the first poll.
+    pub async fn measure_limit(self, unix_time: Duration) {
+        if let Some(start_measurement) = &self.0.start_measurement {
+            start_measurement(self.clone(), unix_time).await;
+        }
+    }
+
     /// Sets the function to call when the slots change outside a request. Only the first one counts.
     pub fn set_listener(&self, on_change: impl Fn() + Send + Sync + 'static) {
         _ = self.0.on_change.set(Box::new(on_change));
@@ -120,9 +131,12 @@ impl<C: Client> Endpoints<C> {
         };
         let states =
             (limits.iter()).map(|limit| EndpointState::new(share.divide_limit(*limit, None)));
+        let endpoints = Vec::from_iter(endpoints.into_iter().map(Arc::new));
+        let start_measurement = endpoints.first().and_then(prepare_measurement);
         Self {
-            endpoints: endpoints.into_iter().map(Arc::new).collect(),
+            endpoints,
             capacity: Capacity(Arc::new(SharedCapacity {
+                start_measurement,
                 states: Mutex::new(states.collect()),
                 limits,
                 on_change: OnceLock::new(),

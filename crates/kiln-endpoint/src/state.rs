@@ -69,6 +69,8 @@ pub(crate) struct EndpointState {
     earlier_share: u32,
     share_applies_at: Instant,
     window: Option<Window>,
+    /// This worker's part of a limit that probes have found.
+    pub measured_limit: Option<u32>,
     pub in_flight_count: u32,
     /// The highest `in_flight_count` since the window was last lowered.
     peak_count: u32,
@@ -84,6 +86,7 @@ impl EndpointState {
             earlier_share: share,
             share_applies_at: Instant::now(),
             window: None,
+            measured_limit: None,
             in_flight_count: 0,
             peak_count: 0,
             failure_count: 0,
@@ -109,7 +112,8 @@ impl EndpointState {
         let window =
             (self.window.as_ref()).filter(|window| now - window.lowered_at < WINDOW_LIFETIME);
         let slot_count = window.map_or(u32::MAX, |window| window.slot_count);
-        slot_count.min(self.get_share(now)) * u32::from(!self.is_suspended)
+        let limit = (self.get_share(now)).min(self.measured_limit.unwrap_or(u32::MAX));
+        slot_count.min(limit) * u32::from(!self.is_suspended)
     }
 
     /// Takes a slot, if one is free.

@@ -36,12 +36,15 @@ impl AgentModel {
         })
     }
 
-    /// Takes the slots from the `capacity` of the agent's endpoints, if it has any.
+    /// Takes the slots from the `capacity` of the agent's endpoints, if it has any, and measures an unknown limit.
     #[must_use]
     pub fn with_capacity(self, capacity: Option<Capacity>) -> Self {
         if let Some(capacity) = &capacity {
             let node = self.node.clone();
             capacity.set_listener(move || node.wake());
+            let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.tasks
+                .spawn_task(capacity.clone().measure_limit(unix_time));
         }
         Self { capacity, ..self }
     }

@@ -71,6 +71,11 @@ impl JobTasks {
         })
     }
 
+    /// Runs `task`, which holds no slot.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
+    }
+
     /// Runs the future that `start_job` returns. The job has its slot until that ends.
     pub fn spawn_job<F>(&mut self, job_id: JobId, start_job: impl FnOnce(JobOutput) -> F)
     where
