@@ -17,6 +17,8 @@ const SAMPLE_COST_NS: u64 = 122_500;
 pub(crate) struct AudioBudget {
     /// When the audio so far would have ended, had it arrived in real time.
     ends_at: Option<Timestamp>,
+    /// The time that was counted twice: as a filled stall, and as the delayed audio after it.
+    extra_lead: Duration,
 }
 
 impl AudioBudget {
@@ -27,9 +29,17 @@ impl AudioBudget {
         self.ends_at = Some(starts_at + Duration::from_nanos(SAMPLE_COST_NS * sample_count as u64));
     }
 
+    /// Allows for `sample_count` filled samples whose audio was only delayed.
+    #[inline]
+    pub fn allow_delayed_samples(&mut self, sample_count: u32) {
+        if sample_count > 0 {
+            self.extra_lead = MAX_BACKLOG.min(self.extra_lead + SAMPLE_DURATION * sample_count);
+        }
+    }
+
     #[inline]
     pub fn is_exceeded(&self, now: Timestamp) -> bool {
-        self.ends_at > Some(now + MAX_LEAD)
+        self.ends_at > Some(now + MAX_LEAD + self.extra_lead)
     }
 
     /// Returns the number of samples by which the stream is behind real time.

@@ -3,6 +3,7 @@
 mod events;
 mod keypad;
 mod latch;
+mod port_streams;
 mod ports;
 mod raw_socket;
 mod reader;
@@ -27,6 +28,8 @@ pub(crate) use srtp::{CryptoSuite, SrtpKey};
 pub(crate) const PCMU: u8 = 0;
 pub(crate) const PCMA: u8 = 8;
 pub(crate) const COMFORT_NOISE: u8 = 13;
+/// The second byte of an RTCP packet (RFC 5761, section 4).
+const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 /// Replaces the key of an `INFO` request that a later request overtook. It is logged as a gap.
 pub(crate) const UNORDERED_KEY: u8 = 0;
 

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use socket2::SockRef;
 
+use super::port_streams::PortStreams;
 use super::raw_socket::RawSocket;
 use super::reader::SocketReader;
 use super::ring::{PacketRing, PortCounters};
@@ -84,24 +85,35 @@ struct PortEntry {
     usable_at: Timestamp,
     /// When the port can take a call whose carrier address is not known yet.
     quiet_at: Timestamp,
+    streams: PortStreams,
 }
 
 impl PortEntry {
-    /// Returns the call index for a packet on `route`, or blocks the route if the port has no call.
+    /// Returns the call index for `packet`, unless it is a former call's. Blocks its route if the port has no call.
     #[inline]
     fn route_packet(
         &mut self,
         now: Timestamp,
-        route: Route,
+        token: Token,
+        source: SocketAddr,
+        packet: &[u8],
         blocked_routes: &mut FxHashMap<Route, Timestamp>,
     ) -> Option<usize> {
         if self.call_index.is_none() {
             self.quiet_at = now + ROUTE_REUSE_DELAY;
             if blocked_routes.len() < MAX_BLOCKED_ROUTE_COUNT {
-                blocked_routes.insert(route, self.quiet_at);
+                blocked_routes.insert((token, source.ip()), self.quiet_at);
             }
         }
-        self.call_index
+        let is_accepted = (self.streams).accept_packet(self.call_index.is_some(), source, packet);
+        self.call_index.filter(|_| is_accepted)
+    }
+
+    fn configure_port(&mut self, remote: Option<&RemoteMedia>) -> Arc<Port> {
+        if let Some(remote) = remote.filter(|remote| !remote.rtp_address.ip().is_unspecified()) {
+            self.streams.set_address(remote.rtp_address);
+        }
+        self.port.clone()
     }
 }
 
@@ -164,7 +176,7 @@ impl PortPool {
         remote: Option<&RemoteMedia>,
     ) -> io::Result<Arc<Port>> {
         if let Some(port_index) = self.assignments.get(&call_index) {
-            return Ok(self.entries[*port_index].port.clone());
+            return Ok(self.entries[*port_index].configure_port(remote));
         }
         if now >= self.next_expiry_at {
             self.next_expiry_at = now + ROUTE_REUSE_DELAY;
@@ -179,7 +191,7 @@ impl PortPool {
         self.assignments.insert(call_index, port_index);
         self.entries[port_index].call_index = Some(call_index);
         self.open_spare_ports(now, registry);
-        Ok(self.entries[port_index].port.clone())
+        Ok(self.entries[port_index].configure_port(remote))
     }
 
     fn is_available(
@@ -247,6 +259,7 @@ impl PortPool {
             let entry = &mut self.entries[port_index];
             entry.quiet_at = now + ROUTE_REUSE_DELAY;
             (entry.call_index, entry.usable_at) = (None, entry.quiet_at);
+            entry.streams.end_call();
         }
     }
 
@@ -260,9 +273,10 @@ impl PortPool {
         let Some(ring) = &mut self.ring else { return };
         ring.read_packets(|number, source, packet| {
             if let Some(&index) = self.indexes_by_number.get(&number) {
-                let route = (get_tokens(index.into())[0], source.ip());
+                let token = get_tokens(index.into())[0];
                 let entry = &mut self.entries[usize::from(index)];
-                let call_index = entry.route_packet(now, route, &mut self.blocked_routes);
+                let call_index =
+                    entry.route_packet(now, token, source, packet, &mut self.blocked_routes);
                 handle_packet(call_index, source, packet);
             }
         });
@@ -283,9 +297,10 @@ impl PortPool {
         let socket = [&port.rtp_socket, &port.rtcp_socket][socket_index % 2];
         let mut read_socket = || {
             self.reader.read_packets(socket, |source, packet| {
-                let route = (token, source.ip());
-                let call_index = entry.route_packet(now, route, &mut self.blocked_routes);
-                handle_packet(packet.and(call_index), source, packet.unwrap_or_default());
+                let bytes = packet.unwrap_or_default();
+                let call_index =
+                    entry.route_packet(now, token, source, bytes, &mut self.blocked_routes);
+                handle_packet(packet.and(call_index), source, bytes);
             })
         };
         match &port.ring_counters {
@@ -333,6 +348,7 @@ impl PortPool {
                 call_index: None,
                 usable_at: now + PORT_OBSERVATION_PERIOD,
                 quiet_at: now,
+                streams: PortStreams::default(),
             });
             self.is_range_exhausted = false;
             return Ok(());
@@ -368,6 +384,51 @@ mod tests {
                 .unwrap()
         });
         assert_ne!(first.number, second.number);
+    }
+
+    #[test]
+    fn stream_of_a_former_call_does_not_reach_the_next_call_on_its_port() {
+        // The first call negotiates `carriers[0]`. Each row has the next call's address, then both packets' carrier and SSRC.
+        for (next_index, first_stream, next_stream, expected) in [
+            (Some(1), (0, 7), (0, 7), None),
+            (None, (0, 7), (0, 7), None),
+            (Some(1), (2, 7), (2, 7), None),
+            (Some(1), (0, 7), (1, 7), Some(1)),
+            // NAT has reused its port.
+            (Some(1), (2, 7), (2, 8), Some(1)),
+            // The call has moved back, or the carrier has one SSRC for each port.
+            (Some(0), (0, 7), (0, 7), Some(1)),
+            (Some(0), (2, 7), (2, 7), Some(1)),
+        ] {
+            let mut poll = Poll::new().unwrap();
+            let carriers = [(); 3].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+            let mut pool = PortPool::new([127, 0, 0, 1].into(), &SipSettings::default());
+            pool.open_spare_ports(Timestamp::ZERO, poll.registry());
+            let calls = [(0, Some(0), first_stream), (1, next_index, next_stream)];
+            let receivers = calls.map(|(call_index, remote_index, (carrier_index, ssrc))| {
+                let now = Timestamp::from_millis(100_000 * (call_index as u64 + 1));
+                let remote = remote_index.map(|index: usize| {
+                    RemoteMedia::for_plain_audio(carriers[index].local_addr().unwrap())
+                });
+                let port = pool.assign_port(now, poll.registry(), call_index, remote.as_ref());
+                let address = port.unwrap().rtp_socket.local_addr().unwrap();
+                assert_eq!(address.port(), pool.entries[0].port.number);
+                let packet = [0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ssrc];
+                let carrier: &std::net::UdpSocket = &carriers[carrier_index];
+                carrier.send_to(&packet, address).unwrap();
+                poll.poll(&mut Events::with_capacity(1), Some(Duration::from_secs(30)))
+                    .unwrap();
+                let mut receivers = Vec::new();
+                pool.receive_packets(now, get_tokens(0)[0], |index, _, _| receivers.push(index));
+                pool.release_port(now, call_index);
+                receivers
+            });
+            assert_eq!(
+                receivers,
+                [[Some(0)], [expected]],
+                "{next_index:?} {next_stream:?}"
+            );
+        }
     }
 
     #[test]

@@ -563,6 +563,8 @@ impl Depacketizer {
             .get_or_insert(packet.timestamp());
         let lost_count = lost_count + std::mem::take(&mut self.unlogged_loss_count);
         self.is_aligned &= self.next_timestamp == Some(packet.timestamp());
+        let skipped_count = self.count_skipped_samples(packet.timestamp());
+        (self.budget).allow_delayed_samples(self.filled_sample_count.saturating_sub(skipped_count));
         self.resolve_interval(now, packet, lost_count, timeline);
         self.record_excess(packet.timestamp());
         let payload = packet.payload();

@@ -14,7 +14,7 @@ use super::latch::{SourceLatch, Verdict};
 use super::receiver::RtpReceiver;
 use super::sender::{Datagram, RtpSender, TALKSPURT_GAP};
 use super::srtp::SrtpDecryptor;
-use super::{ConfirmedSource, RtpParameters};
+use super::{ConfirmedSource, RTCP_PACKET_TYPES, RtpParameters};
 use crate::media::MediaEnd;
 use crate::timeline::Timeline;
 
@@ -22,8 +22,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The time without RTP or RTCP after which the call is lost.
 const MEDIA_TIMEOUT: Duration = Duration::from_secs(60);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(30 * 60);
-/// The second byte of an RTCP packet (RFC 5761, section 4).
-const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 /// How long a packet that needs no key from the answer to an adoption waits for that answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 /// A pause of 60 s, with packets of 20 ms.

@@ -280,10 +280,7 @@ fn transfer_that_succeeds_after_its_timeout_ends_the_call() {
     cluster.wait_for_controller(|state| state.transfer_failure_count == 1);
     carrier.send_request("NOTIFY", headers, "SIP/2.0 200 OK\r\n");
     carrier.answer_request("BYE", "200 OK", "");
-    assert_eq!(
-        cluster.lock_controller().close_reason,
-        Some(CloseReason::Transferred)
-    );
+    cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::Transferred));
 }
 
 #[test]

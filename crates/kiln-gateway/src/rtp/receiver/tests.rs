@@ -879,6 +879,25 @@ fn stall_in_speech_becomes_silence_after_its_limit_or_a_complete_sender_report()
 }
 
 #[test]
+fn audio_that_the_network_held_is_logged_however_much_of_its_stalls_was_filled() {
+    for stall_durations_s in [&[10, 10][..], &[20], &[55], &[6; 8]] {
+        let (mut line, mut sequence) = (Line::new(), 0);
+        for duration_s in stall_durations_s {
+            for (packet_count, interval_ms) in [(100, 20), (duration_s * 50, 0)] {
+                for _ in 0..packet_count {
+                    line.send_packet(PCMU, sequence, u32::from(sequence) * 160, &[b'0'; 160]);
+                    line.advance_ms(interval_ms);
+                    sequence += 1;
+                }
+                line.advance_ms(interval_ms.min(1) * duration_s * 1000);
+            }
+        }
+        let logged_count = line.take_summary().matches('0').count();
+        assert_eq!(logged_count, usize::from(sequence), "{stall_durations_s:?}");
+    }
+}
+
+#[test]
 fn timestamp_jumps_are_gaps_and_drop_no_audio() {
     let mut line = Line::new();
     for sequence in 0..500u16 {
