@@ -39,7 +39,7 @@ pub struct Turn {
     pub has_other_voice: bool,
     /// The request asked for the amount, and `text` or `keys` has it.
     pub has_amount: bool,
-    /// The frame of the last of `keys`, or 0 without any.
+    /// The frame of the last of `keys` up to the first "#", or 0 without any.
     pub last_key_frame: u32,
 }
 
@@ -452,7 +452,7 @@ impl Evidence {
             has_amount: false,
             last_key_frame: 0,
         });
-        if is_keypad {
+        if is_keypad && !turn.keys.ends_with('#') {
             turn.last_key_frame = frames.start;
         }
         turn.frames = turn.frames.start.min(frames.start)..turn.frames.end.max(frames.end);

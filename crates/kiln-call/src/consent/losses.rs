@@ -22,7 +22,7 @@ pub(crate) struct Losses {
     pub unlogged_platform_loss: Option<Range<u32>>,
     /// The newest sign, other than a reception report, that the caller missed some of the agent's audio.
     pub unlogged_playout_loss: Option<Range<u32>>,
-    /// The frames from the previous reception report to the newest one that shows a loss.
+    /// The frames from the reception report before the first one that shows a loss, to the newest one that does.
     pub unlogged_reported_loss: Option<Range<u32>>,
     reported_loss_frame: Option<u32>,
 }
@@ -30,7 +30,10 @@ pub(crate) struct Losses {
 impl Losses {
     pub fn add_reported_loss(&mut self, frames: Range<u32>) {
         self.reported_loss_frame = Some(frames.end);
-        self.unlogged_reported_loss = Some(frames);
+        // A batch of frames can hold several reports, and the first may be the one on the terms.
+        self.unlogged_reported_loss
+            .get_or_insert(frames.clone())
+            .end = frames.end;
     }
 
     /// Returns whether the carrier has recently reported a loss of the agent's audio.

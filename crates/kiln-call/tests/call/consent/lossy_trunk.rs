@@ -142,3 +142,31 @@ fn reported_loss_repeats_the_terms_unless_an_earlier_report_covered_them() {
         assert_eq!(session.settle_call(), [Parked]);
     }
 }
+
+#[test]
+fn reported_loss_of_the_terms_counts_when_a_later_report_is_in_the_same_batch() {
+    let mut session = start_carrier_call(PlayoutEvidence::Reports);
+    session.send_frame(Silence, REPORTED, 0);
+    assert_eq!(session.take_turn("payout"), REQUEST);
+    session.host.is_uplink_stalled = true;
+    for _ in 0..2 {
+        session.send_silence(1_000);
+        session.send_frame(Silence, REPORTED_LOSS, 0);
+    }
+    session.host.is_uplink_stalled = false;
+    start_reports(&mut session);
+    session.say_sentence("yes");
+    let reply = session.listen_to_reply();
+    assert!(reply.contains("Our offer is"), "{reply}");
+    assert_eq!(session.settle_call(), [Parked]);
+}
+
+#[test]
+fn repeated_hash_does_not_outweigh_a_loss_after_the_amount() {
+    let mut session = start_after_amount_request();
+    start_reports(&mut session);
+    press_keys(&mut session, "2400#");
+    session.send_frames(Silence, CallerFrame::LOST, 80);
+    session.send_frame(Silence, 0, b'#');
+    assert_eq!(session.settle_call(), [Parked]);
+}
