@@ -447,3 +447,89 @@ impl<B: Behavior> Caller<B> {
         self.timeline.push((time, CallEvent::Ended(reason)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes one turn of this kind.
+    struct SingleTurn(TurnKind);
+
+    impl Behavior for SingleTurn {
+        fn start_call(&mut self, _time: Duration) -> Reaction {
+            Reaction::default()
+        }
+
+        fn plan_turn(&mut self, _context: &TurnContext) -> Option<TurnPlan> {
+            let (kind, words) = (self.0, Vec::new());
+            Some(TurnPlan {
+                utterance: Utterance { kind, words },
+                reaction: Reaction::default(),
+            })
+        }
+
+        fn draw_noise_gap(&mut self) -> Option<Duration> {
+            None
+        }
+
+        fn get_silence_timeout(&self) -> Duration {
+            Duration::MAX
+        }
+    }
+
+    fn play_reply(caller: &mut Caller<SingleTurn>, turn: u32, text: &str, is_fixed_prompt: bool) {
+        for (index, text) in (0..).zip(text.split(' ')) {
+            let time = Duration::from_secs(turn.into()) + FRAME_DURATION * index;
+            let word = AgentWordFrame {
+                text: text.into(),
+                word_index: index as u16,
+                frame_count: 1,
+                frame_index: index,
+                is_fixed_prompt,
+                turn,
+                ..Default::default()
+            };
+            caller.handle_agent_frame(&HeardFrame {
+                time,
+                edge_time: time,
+                is_lost: false,
+                word,
+            });
+        }
+    }
+
+    #[test]
+    fn only_an_announced_transfer_after_a_confirmed_cancellation_is_no_drop() {
+        use EndReason::{Completed, Dropped};
+        use TurnKind::{Denial, OtherConfirmation};
+        let cancellation =
+            "You want to cancel the payout for this claim: the roof leaked. Is that right?";
+        let contact = "You want us to call you on one two three. Is that right?";
+        let transfer = "I am transferring you to a colleague.";
+        for (question, kind, reply, is_fixed_prompt, expected) in [
+            (cancellation, OtherConfirmation, transfer, false, Completed),
+            (cancellation, OtherConfirmation, transfer, true, Dropped),
+            (
+                cancellation,
+                OtherConfirmation,
+                "Cancelling that payout, one moment.",
+                false,
+                Dropped,
+            ),
+            (cancellation, Denial, transfer, false, Dropped),
+            (contact, OtherConfirmation, transfer, false, Dropped),
+        ] {
+            let meter = TurnMeter::new(Default::default(), Duration::ZERO);
+            let mut caller = Caller::new(SingleTurn(kind), meter, Duration::ZERO);
+            play_reply(&mut caller, 1, question, false);
+            assert!(caller.start_turn(Duration::from_secs(2), false).is_ok());
+            caller.end_turn(Duration::from_secs(2));
+            play_reply(&mut caller, 3, reply, is_fixed_prompt);
+            assert_eq!(
+                caller.classify_disconnection(),
+                expected,
+                "{question} {kind:?} {reply}"
+            );
+        }
+    }
+}

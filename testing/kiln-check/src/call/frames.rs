@@ -318,9 +318,13 @@ impl CallCheck<'_> {
                 frames.map(move |frame| (frame, positions))
             });
             // So can two missing frames, and then each needs a late frame of its own.
-            let Some((frame, positions)) = candidates
-                .min_by_key(|(frame, _)| log_indexes.late_frames.contains_key(&(*frame as u32)))
-            else {
+            let Some((frame, positions)) = candidates.min_by_key(|(frame, _)| {
+                match log_indexes.late_frames.get(&(*frame as u32)) {
+                    Some(id) if *id == (late_frame.leg, late_frame.sequence) => 0,
+                    None => 1,
+                    Some(_) => 2,
+                }
+            }) else {
                 if !sent.contains(&digest) {
                     let explanation = format!(
                         "a late frame at log index {position} has audio that the caller never sent"

@@ -221,3 +221,27 @@ fn truncated_question_after_a_late_transcript_still_ignores_it() {
         history.prepare_observation = |observation| observation.record_turn_start(850);
     });
 }
+
+#[test]
+fn missing_frames_with_equal_digests_each_need_a_late_frame_of_their_own() {
+    // The frames 810 and 820 have the same audio. The last row logs frame 810 twice.
+    for (second_frames, expected) in [
+        (820..821, None),
+        (820..820, Some(FramesLost)),
+        (810..811, Some(FramesLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.logged_frames[820].audio = history.logged_frames[810].audio;
+            history.sent_frames[820] = history.sent_frames[810];
+            for frames in [800..820, 821..850, second_frames.clone()] {
+                let late = LateFrames {
+                    source: 0,
+                    position: 800,
+                    frames: history.logged_frames[frames].as_bytes().to_vec().into(),
+                };
+                history.add_record(810, Kind::LateFrames(late));
+            }
+            add_gap_before_leg(history, 1);
+        });
+    }
+}
