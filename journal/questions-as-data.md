@@ -42,3 +42,11 @@ The first design took "a pipe burst in my kitchen" and most details for requests
 
 The goal for the dialogue, its language files and the default interpreter was 3,400 lines, from 4,265. They have about 4,600, of which about 330 connect the new features, and those have 1,780 more in their own files.
 No reduction was attempted. Outages, several claims, verification, dictation repair and the migration of released states each have tests, so 900 fewer lines would need one of them to go.
+
+## The blind test
+
+A model that had not seen the code wrote 300 turns: none of the 150 risky ones had a wrong consequence, and 17 of the 150 harmless ones cost a question. It also found six wrong field values,
+such as 1 February for "the thirty-first of February". In five, the parser had taken part of a longer phrase. A date or an amount now counts only if every other word of the turn is known padding.
+A bare "no" that follows both a read-back and a yes-or-no question still answers the question. A closed confirmation of each value would remove that, for one more turn each.
+
+Outside that set, it found a wrong payout: "mm mm" in the hold paid, because each word is a backchannel, so the consent grammar never saw the pair. That pair, a run of "oh" or "ah" and a lone "well" now stop the payout.

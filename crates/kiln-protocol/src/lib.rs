@@ -24,7 +24,7 @@ pub use prefetch::prefetch_bytes;
 pub use prost::Message;
 pub use segment::has_word_times;
 pub use time::Timestamp;
-pub use transcript::split_transcript;
+pub use transcript::{is_negative_hum, split_transcript};
 pub use validation::{InvalidResponse, ResponseValidator};
 
 macro_rules! include_packages {

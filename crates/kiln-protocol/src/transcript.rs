@@ -17,3 +17,10 @@ pub fn split_transcript(text: &str) -> impl Iterator<Item = String> {
             false => word.to_lowercase(),
         })
 }
+
+/// Returns whether `previous` and `word` are one hum twice, as in "mm mm". That means no, although each alone is a backchannel.
+pub fn is_negative_hum(previous: &str, word: &str) -> bool {
+    [previous, word]
+        .iter()
+        .all(|word| word.bytes().all(|byte| byte == b'm'))
+}

@@ -260,9 +260,13 @@ impl Conversation {
         self.call.input.is_question = (transcript != text).then_some(true);
         self.events.push(Event::Caller(transcript.into()));
         let backchannels = &self.agent.get_prompts().word_lists.backchannels;
-        if transcript
-            .split(' ')
+        let words = Vec::from_iter(transcript.split(' '));
+        if words
+            .iter()
             .all(|word| backchannels.iter().any(|backchannel| backchannel == word))
+            && !words
+                .windows(2)
+                .any(|pair| kiln_protocol::is_negative_hum(pair[0], pair[1]))
         {
             return Ok(());
         }

@@ -19,6 +19,8 @@ use crate::questions::{Answer, AnswerContext, Kind, Question};
 const MAX_TEXT_ANSWER_BYTES: usize = 500;
 /// A turn with a request and at most this many words of content is no answer to a question for text.
 const MAX_REQUEST_WORDS: usize = 3;
+/// The words that play while a caller reacts to a read-back.
+const MAX_READ_BACK_DELAY_WORDS: u32 = 4;
 
 /// The progress of the questions about one claim or report.
 ///
@@ -183,7 +185,13 @@ impl<'a> Step<'a> {
             currency: currency.unwrap_or(Currency::Gbp),
             is_typed: self.input.trigger() == Trigger::Keypad,
         };
-        question.parse_answer(utterance, &context)
+        // A star may be meant as a decimal point, and an amount without a hash may be unfinished.
+        let keys = &self.input.transcript;
+        let is_incomplete = context.is_typed
+            && (keys.contains('*') || (question.kind == Kind::Amount && !keys.ends_with('#')));
+        question
+            .parse_answer(utterance, &context)
+            .filter(|_| !is_incomplete)
     }
 
     fn find_value(
@@ -196,7 +204,9 @@ impl<'a> Step<'a> {
             ClaimNumber, ClaimReference, Cover, Goodbye, Loss, Note, Payout, Status, Timing,
         };
         let words = 0..utterance.words.len();
-        if utterance.matches(Rule::NoAnswer) {
+        if intents.contains(&Intent::Transfer) && self.input.trigger() == Trigger::Keypad {
+            return None;
+        } else if utterance.matches(Rule::NoAnswer) {
             return Some(Answer::new(Value::Null, words));
         } else if question.kind == Kind::Text {
             let is_long =
@@ -273,7 +283,12 @@ impl<'a> Step<'a> {
                     utterance.matches_in(Rule::AnswerCorrection, 0..answer.range.start)
                         && is_padding(utterance, answer.range.end..word_count)
                 });
-                if answer.is_none() && !utterance.matches(Rule::AnswerDenial) {
+                // A no over the read-back cannot answer the question that follows it.
+                let is_denial = utterance.matches(Rule::AnswerDenial)
+                    || (question.kind != Kind::Choice
+                        && utterance.matches(Rule::PlainNo)
+                        && self.is_read_back_interrupted());
+                if answer.is_none() && !is_denial {
                     return false;
                 }
                 answer
@@ -301,6 +316,21 @@ impl<'a> Step<'a> {
             .into_iter()
             .for_each(|answer| self.record_answer(question, answer));
         true
+    }
+
+    /// Returns whether the turn began before the words that follow the response to the last answer had played.
+    fn is_read_back_interrupted(&self) -> bool {
+        let response = self
+            .state
+            .questionnaire
+            .as_ref()
+            .map_or("", |questionnaire| &questionnaire.response);
+        let max_word_count = response.split_whitespace().count() as u32 + MAX_READ_BACK_DELAY_WORDS;
+        (self.input.heard.last()).is_some_and(|reply| {
+            reply.text.starts_with(response)
+                && reply.heard_word_count <= max_word_count
+                && (reply.heard_word_count as usize) < reply.text.split_whitespace().count()
+        })
     }
 
     /// Explains how to answer, and leaves the field unknown after [`MAX_UNCLEAR_ANSWER_COUNT`] turns.
@@ -341,6 +371,7 @@ impl<'a> Step<'a> {
         if let Value::String(text) = &mut value {
             text.truncate(text.floor_char_boundary(MAX_TEXT_ANSWER_BYTES));
         }
+        self.output.remark = echo.is_some().then_some(Text::NextQuestion);
         let sentence = follow_up.and_then(|follow_up| follow_up.say.as_ref());
         let sentences = Vec::from_iter(
             echo.as_deref()

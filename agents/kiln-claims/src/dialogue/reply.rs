@@ -195,9 +195,11 @@ impl Step<'_> {
                 matches!(self.state.phase, Phase::PolicyNumber | Phase::Loss)
                     && ending == Ending::Continue
             }
-            Text::QuestionFirst | Text::DateHint | Text::AmountHint | Text::ChoiceHint => {
-                self.state.phase == Phase::Question && ending == Ending::Continue
-            }
+            Text::NextQuestion
+            | Text::QuestionFirst
+            | Text::DateHint
+            | Text::AmountHint
+            | Text::ChoiceHint => self.state.phase == Phase::Question && ending == Ending::Continue,
             Text::Thanks | Text::PolicyHint | Text::AnswerHint => {
                 !is_waiting && ending == Ending::Continue
             }

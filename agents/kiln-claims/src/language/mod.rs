@@ -68,7 +68,7 @@ define_keys! {
     Thanks DetailNoted DetailNotedWithOptions DetailOnlyNoted VoiceHint FragmentNoted QuestionNoted RequestDeferred LossDeferred AnswerHint KeypadHint
     PolicyHint Listening Unintelligible InvalidPolicyNumber InvalidContactNumber CodeRejected
     Identity OtherService NeedsPerson Stalled ClaimNumber
-    DateNoted AmountNoted AnswerSkipped QuestionFirst DateHint AmountHint ChoiceHint
+    DateNoted AmountNoted AnswerSkipped NextQuestion QuestionFirst DateHint AmountHint ChoiceHint
     OfferInstruction OfferTerms OfferAnnouncement OfferCancelled EarlierOfferCancelled
     CancellationUnconfirmed OfferDeferred OfferDuplicate
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use jiff::ToSpan;
 use jiff::civil::Date;
 use kiln_agent::spoken::{
-    Currency, Match, find_amounts, find_dates, find_days, find_numbers, split_words,
+    Currency, Match, find_amounts, find_dates, find_days, find_hundredths, split_words,
 };
 use serde_json::Value;
 
@@ -14,8 +14,6 @@ use crate::language::{Language, Rule, Text, Utterance};
 
 /// The words between a value and a `value_qualifier` that changes it.
 const MAX_QUALIFIER_DISTANCE: usize = 1;
-/// A smaller number without a currency counts something else, unless it is the whole turn.
-const MIN_BARE_AMOUNT: u64 = 100;
 const MAX_AMOUNT: u64 = 1_000_000_000;
 
 /// What an answer depends on, besides its words.
@@ -61,7 +59,7 @@ impl Question {
             }
             Kind::Date | Kind::FutureDate => {
                 let direction = if self.kind == Kind::Date { -1 } else { 1 };
-                let Match { value, range } = select_value(
+                let Match { value, range } = select_sole_value(
                     utterance,
                     find_calendar_dates(utterance, context, direction),
                 )?;
@@ -72,7 +70,7 @@ impl Question {
             }
             Kind::Amount => {
                 let Match { value, range } =
-                    select_value(utterance, find_minor_units(utterance, context))?;
+                    select_sole_value(utterance, find_minor_units(utterance, context))?;
                 let minor_units = value.filter(|minor_units| minor_units / 100 <= MAX_AMOUNT)?;
                 let (whole, separator) =
                     (minor_units / 100, language.get_text(Text::DecimalSeparator));
@@ -139,6 +137,23 @@ impl Question {
     }
 }
 
+/// As [`select_value`], if the turn says nothing else. Any other word may be part of the value, or say that it is another event's.
+fn select_sole_value<T: PartialEq>(
+    utterance: &Utterance,
+    values: Vec<Match<T>>,
+) -> Option<Match<T>> {
+    let mut is_known = utterance.mark_matches(&[
+        Rule::AnswerPadding,
+        Rule::CorrectionMarker,
+        Rule::SameDay,
+        Rule::LossSubject,
+    ]);
+    for value in &values {
+        is_known[value.range.clone()].fill(true);
+    }
+    select_value(utterance, values).filter(|_| !is_known.contains(&false))
+}
+
 /// Returns the one value of a turn, or the last if the caller corrects each earlier one.
 fn select_value<T: PartialEq>(
     utterance: &Utterance,
@@ -186,9 +201,7 @@ fn find_calendar_dates(
     ));
     // "The second floor" is no day.
     let is_padding = utterance.mark_matches(&[Rule::AnswerPadding]);
-    let days = utterance
-        .find_values(find_days)
-        .into_iter()
+    let days = (utterance.find_values(find_days).into_iter())
         .filter(|day| is_padding.get(day.range.end) != Some(&false));
     dates.extend(days.map(|Match { value: day, range }| {
         let value = today
@@ -231,25 +244,14 @@ fn find_minor_units(utterance: &Utterance, context: &AnswerContext) -> Vec<Match
         }];
     }
     let amounts = utterance.find_values(find_amounts);
-    let dates = utterance.find_values(find_dates);
-    let used_ranges = Vec::from_iter(
-        amounts
+    let numbers = utterance.find_values(find_hundredths).into_iter();
+    let numbers = numbers.filter(|number| {
+        !amounts
             .iter()
-            .map(|amount| &amount.range)
-            .chain(dates.iter().map(|date| &date.range)),
-    );
-    let is_padded = utterance.count_unmatched_words(&[Rule::AnswerPadding]) == 0;
-    let numbers = utterance
-        .find_values(find_numbers)
-        .into_iter()
-        .filter(|number| {
-            (is_padded || number.value >= MIN_BARE_AMOUNT)
-                && !used_ranges
-                    .iter()
-                    .any(|range| range.contains(&number.range.start))
-        });
+            .any(|amount| amount.range.contains(&number.range.start))
+    });
     let mut values = Vec::from_iter(numbers.map(|Match { value, range }| Match {
-        value: value.checked_mul(100),
+        value: Some(value),
         range,
     }));
     values.extend(amounts.iter().map(|Match { value, range }| {

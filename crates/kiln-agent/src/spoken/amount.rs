@@ -52,6 +52,11 @@ pub fn find_amounts(words: &[String]) -> Vec<Match<Amount>> {
     find_matches(words, parse_amount)
 }
 
+/// Finds numbers that may have a fraction, such as "one point two million", multiplied by 100.
+pub fn find_hundredths(words: &[String]) -> Vec<Match<u64>> {
+    find_matches(words, parse_hundredths)
+}
+
 fn is_minor_unit(word: &str) -> bool {
     matches!(word, "pence" | "p" | "penny" | "cent" | "cents")
 }
@@ -79,7 +84,9 @@ fn parse_amount(words: &[String], start: usize) -> Option<(Amount, usize)> {
         }
     } else if is_minor_unit(get_word(words, end)) {
         (minor_units, end) = (minor_units / 100, end + 1);
-    } else if sign.is_none() && !matches!(get_word(words, end - 1), "grand" | "k") {
+    } else if sign.is_none()
+        && !(words[start..end].iter()).any(|word| word == "grand" || word == "k")
+    {
         return None;
     }
     Some((
@@ -102,7 +109,11 @@ fn parse_hundredths(words: &[String], start: usize) -> Option<(u64, usize)> {
         _ => {
             let (whole, end) = parse_number(words, start)?;
             match [0, 1, 2].map(|offset| get_word(words, end + offset)) {
-                ["and", "a", "half"] => (whole, 50, end + 3),
+                // "A grand and a half" is 1500.
+                ["and", "a", "half"] => match parse_scale(get_word(words, end - 1)) {
+                    Some(scale) => (whole.checked_add(scale / 2)?, 0, end + 3),
+                    None => (whole, 50, end + 3),
+                },
                 ["point", first, second] => match (parse_digit(first), parse_digit(second)) {
                     (Some(tenths), Some(hundredths)) => (whole, 10 * tenths + hundredths, end + 3),
                     (Some(tenths), None) => (whole, 10 * tenths, end + 2),
@@ -143,6 +154,7 @@ mod tests {
                 10_000,
                 Some(Currency::Usd),
             ),
+            ("a grand and a half", 150_000, None),
             ("two and a half grand", 250_000, None),
             ("one point two five grand", 125_000, None),
             ("ninety-nine pence", 99, None),

@@ -21,7 +21,7 @@ mod words;
 use std::ops::Range;
 
 pub use self::word_lists::{WordListTexts, build_english_word_lists};
-pub use amount::{Amount, Currency, find_amounts};
+pub use amount::{Amount, Currency, find_amounts, find_hundredths};
 pub use date::{SpokenDate, find_dates, find_days};
 pub use digits::{find_digit_runs, spell_digits};
 pub use number::find_numbers;

@@ -133,6 +133,8 @@ impl Utterance {
                 .words
                 .iter()
                 .all(|word| lexicon.is_backchannel(&word.text))
+            && !(self.words.windows(2))
+                .any(|pair| kiln_protocol::is_negative_hum(&pair[0].text, &pair[1].text))
     }
 
     /// Returns whether the words are a backchannel, or the final transcript may yet show one.

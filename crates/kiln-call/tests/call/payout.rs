@@ -49,6 +49,17 @@ fn noise_and_backchannels_do_not_end_the_hold() {
 }
 
 #[test]
+fn hummed_no_in_the_hold_pays_nothing() {
+    for delay_ms in [300, 1_200, 2_400] {
+        let mut session = Session::start_at_approval();
+        session.send_silence(delay_ms);
+        session.say_sentence("mm mm");
+        session.send_silence(6_000);
+        assert_eq!(session.finish_call(), 0, "after {delay_ms} ms");
+    }
+}
+
+#[test]
 fn hang_up_directly_after_a_gap_pays_nothing() {
     for (delay_ms, suppressed_ms) in [(0, 0), (300, 0), (1_000, 0), (0, 6_000), (1_000, 6_000)] {
         let mut session = Session::start_at_approval();

@@ -125,7 +125,7 @@ fn possible_sarcasm_neither_approves_nor_withdraws() {
         PhraseClass::Other,
     );
     assert_class(
-        "yeah right thanks|mm-mm|uh-uh thanks|uh oh",
+        "yeah right thanks|mm-mm|uh-uh thanks|uh oh|ah ah ah|oh oh oh|well",
         PhraseClass::Other,
     );
 }
