@@ -1,7 +1,9 @@
 """A call switches to the pools and the voice of another language, and a reload changes a voice."""
 
 from pathlib import Path
+from subprocess import CalledProcessError
 
+import pytest
 from local_cluster import run_kiln, start_cluster, wait_until
 from speech_mock import start_mock
 
@@ -19,7 +21,9 @@ say = "Se ha roto una tubería en la cocina."
 """
 
 
-def test_language_selects_pools_and_voice(tmp_path: Path) -> None:
+def test_language_selects_pools_and_voice(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
     (tmp_path / "script.toml").write_text(SCRIPT)
     with start_mock() as english, start_mock() as spanish:
         settings = [
@@ -44,7 +48,12 @@ def test_language_selects_pools_and_voice(tmp_path: Path) -> None:
             assert not any("cocina" in request["text"] for request in english.list_requests())
 
             path = tmp_path / ".kiln/cluster.toml"
-            path.write_text(path.read_text().replace('"amy"', '"brian"'))
+            text = path.read_text()
+            path.write_text(text.replace('"amy"', '"unknown"'))
+            with pytest.raises(CalledProcessError):
+                run_kiln(tmp_path, "cluster", "reload")
+            assert "voice not found" in capfd.readouterr().err
+            path.write_text(text.replace('"amy"', '"brian"'))
             run_kiln(tmp_path, "cluster", "reload")
             wait_until(
                 lambda: any(

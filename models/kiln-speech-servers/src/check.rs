@@ -79,6 +79,24 @@ pub async fn check_pool(
     Ok(())
 }
 
+/// Returns the first server's error, unless some server of `settings` completes a request or is only busy.
+pub async fn probe_pool(
+    stage: Stage,
+    settings: &PoolSettings,
+    options: &SpeechOptions,
+) -> Result<Option<String>> {
+    let mut first_error = None;
+    for server in Server::build_all(settings, stage)? {
+        match server.send_sample(Some(options)).await {
+            Ok(()) | Err(Failure::RateLimited { .. }) => return Ok(None),
+            Err(failure) => {
+                first_error.get_or_insert(describe_failure(&failure, server.key.as_deref()))
+            }
+        };
+    }
+    Ok(first_error)
+}
+
 fn judge_feature(is_present: bool, name: &str, cost: &str) -> Finding {
     match is_present {
         true => Finding::Passed(name.into()),

@@ -15,6 +15,6 @@ mod synthesis;
 mod wav_stream;
 mod word_times;
 
-pub use check::{CheckOptions, Finding, check_pool};
+pub use check::{CheckOptions, Finding, check_pool, probe_pool};
 pub use model::{ServerModel, ServerPool};
 pub use settings::PoolSettings;

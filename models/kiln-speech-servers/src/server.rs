@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kiln_endpoint::{Client, Failure};
 use kiln_protocol::node::Stage;
+use kiln_protocol::worker::SpeechOptions;
 use reqwest::header::{HeaderMap, HeaderValue, RETRY_AFTER};
 use reqwest::{RequestBuilder, Response, Url};
 use serde_json::Value;
@@ -178,19 +179,25 @@ pub(crate) async fn read_body(mut response: Response) -> Result<Vec<u8>, Failure
     Ok(body)
 }
 
-impl Client for Server {
-    async fn send_probe(&self) -> Result<(), Failure> {
+impl Server {
+    /// Sends a short request with the language and voice of `options`.
+    pub async fn send_sample(&self, options: Option<&SpeechOptions>) -> Result<(), Failure> {
+        let clause = Clause::new("Hello.", options);
         if self.stage == Stage::Asr {
-            let mut utterance =
-                Utterance::from_audio(&SAMPLE_AUDIO, kiln_protocol::DEFAULT_LANGUAGE);
+            let mut utterance = Utterance::from_audio(&SAMPLE_AUDIO, clause.language);
             return self
                 .recognize_utterance(&mut utterance, &drop)
                 .await
                 .map(drop);
         }
-        let clause = Clause::new("Hello.", None);
         let mut synthesis = self.start_synthesis(&clause).await?;
         while !synthesis.read_chunk().await?.is_last {}
         Ok(())
+    }
+}
+
+impl Client for Server {
+    async fn send_probe(&self) -> Result<(), Failure> {
+        self.send_sample(None).await
     }
 }

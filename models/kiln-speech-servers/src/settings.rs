@@ -48,6 +48,12 @@ impl PoolSettings {
         self.api_key_file.iter_mut().chain(fallback_paths)
     }
 
+    /// Lists the environment variables that hold keys.
+    pub fn list_key_variables(&self) -> impl Iterator<Item = &str> {
+        (std::iter::once(self).chain(&self.fallbacks))
+            .filter_map(|server| server.api_key_env.as_deref())
+    }
+
     /// Checks everything but the keys, which only some hosts have.
     pub fn validate(&self, stage: Stage) -> Result<()> {
         if self.is_external() {

@@ -16,7 +16,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
 use super::cluster_status::{print_endpoints, print_status};
 use super::{ConfigArgument, LOCAL_CONFIG_PATH};
-use crate::nodes::{check_settings, speech};
+use crate::nodes::{check_settings, speech, speech_servers};
 
 const DEFAULT_CALLS: u32 = 100;
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -229,6 +229,14 @@ fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
     cluster.check_moved_nodes(host)?;
     let outdated_nodes = cluster.list_outdated_nodes(host)?;
     cluster.check_rejoining(&outdated_nodes)?;
+    let needs_speech = |node: &&NodeSpec| match node.kind {
+        kiln_cluster::NodeKind::Worker { stage } => speech_servers::STAGES.contains(&stage),
+        kind => kind == kiln_cluster::NodeKind::Controller,
+    };
+    if outdated_nodes.iter().any(needs_speech) {
+        let variables = kiln_cluster::list_uninherited_variables(&cluster.config, host);
+        speech_servers::probe_pools(&cluster.config, host, &variables)?;
+    }
     let mut starting_nodes = cluster.list_host_nodes(host);
     starting_nodes.retain(|node| node.kind == kiln_cluster::NodeKind::Console);
     starting_nodes.extend(cluster.list_stopped_nodes(host));
@@ -342,11 +350,10 @@ fn start_in_background(
 ) -> Result<()> {
     let config = &cluster.config;
     ensure_not_running(config, host)?;
-    if let Some(name) = host {
-        speech::fetch_models(&config.with_own_host(name, &arguments.host_options)?, host)?;
-    } else {
-        speech::fetch_models(config, None)?;
-    }
+    let own_config =
+        (host.map(|name| config.with_own_host(name, &arguments.host_options))).transpose()?;
+    speech_servers::probe_pools(own_config.as_ref().unwrap_or(config), host, &[])?;
+    speech::fetch_models(own_config.as_ref().unwrap_or(config), host)?;
     let ports = new_ports.map_or_else(
         || PortReservation::reserve_hosts(&config.topology.hosts, host),
         Ok,

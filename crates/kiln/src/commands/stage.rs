@@ -5,11 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use kiln_cluster::ClusterConfig;
-use kiln_protocol::node::Stage;
-use kiln_protocol::worker::SpeechOptions;
 use kiln_speech_servers::{CheckOptions, Finding, check_pool};
 
-use crate::nodes::speech_servers::{STAGES, describe_table, load_settings};
+use crate::nodes::speech_servers::{STAGES, describe_table, list_uses, load_settings};
 
 /// A controller's soft limit on an utterance.
 const MAX_AUDIO_S: usize = 20;
@@ -81,32 +79,6 @@ async fn serve_mock(arguments: MockArguments) -> Result<ExitCode> {
     });
     mock.serve_requests(listener).await?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// Lists each language and voice with which an agent uses the pool `name`.
-fn list_uses(config: &ClusterConfig, stage: Stage, name: &str) -> Vec<SpeechOptions> {
-    let (settings, mut uses) = (&config.settings, Vec::new());
-    for (tag, choice) in settings
-        .agents
-        .values()
-        .flat_map(|agent| agent.list_speech_choices())
-    {
-        let is_used = choice.get_pool(stage).or(settings.find_default_pool(stage)) == Some(name);
-        let language =
-            (choice.language).filter(|language| tag.is_none_or(|tag| language.starts_with(tag)));
-        let options = SpeechOptions {
-            pool: None,
-            language: language.or(tag.map(String::from)),
-            voice: choice.voice.filter(|_| stage == Stage::Tts),
-        };
-        if is_used && !uses.contains(&options) {
-            uses.push(options);
-        }
-    }
-    if uses.is_empty() {
-        uses.push(SpeechOptions::default());
-    }
-    uses
 }
 
 async fn check_servers(arguments: CheckArguments) -> Result<ExitCode> {

@@ -42,9 +42,8 @@ fn open_store(config: &ClusterConfig) -> Result<ModelStore> {
     )
 }
 
-/// Checks the keys and downloads the models that the nodes of `host_name` need, here where a person sees the progress.
+/// Downloads the models that the nodes of `host_name` need, here where a person sees the progress.
 pub(crate) fn fetch_models(config: &ClusterConfig, host_name: Option<&str>) -> Result<()> {
-    super::speech_servers::check_keys(config, host_name)?;
     let needs_models = |host: &Host| {
         let has_workers = [Stage::Asr, Stage::Tts].iter().any(|stage| {
             host.workers.get(stage) > Some(&0)

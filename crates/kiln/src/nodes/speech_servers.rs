@@ -1,8 +1,9 @@
 //! The parts of the nodes that use speech servers: the `[asr.NAME]` and `[tts.NAME]` tables.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use kiln_cluster::{ClusterConfig, Host, SpeechChoice};
 use kiln_controller::{AgentVoices, Voice};
 use kiln_protocol::node::Stage;
@@ -43,7 +44,7 @@ fn load_pool(config: &ClusterConfig, stage: Stage, name: &str) -> Result<Option<
 pub(super) fn check_settings(config: &ClusterConfig) -> Result<()> {
     for stage in STAGES {
         for name in config.settings.get_speech_pools(stage).keys() {
-            anyhow::ensure!(
+            ensure!(
                 !load_settings(config, stage, name)?.is_external()
                     || config.settings.find_default_pool(stage) != Some(name),
                 "{}: the default pool needs no table for your own workers; set the hosts' `workers.{}` to 0",
@@ -55,19 +56,86 @@ pub(super) fn check_settings(config: &ClusterConfig) -> Result<()> {
     Ok(())
 }
 
-/// Reads the keys that the workers of `host_name` need, here where a person sees the error.
-pub(crate) fn check_keys(config: &ClusterConfig, host_name: Option<&str>) -> Result<()> {
+/// Lists each language and voice with which an agent uses the pool `name`.
+pub(crate) fn list_uses(config: &ClusterConfig, stage: Stage, name: &str) -> Vec<SpeechOptions> {
+    let (settings, mut uses) = (&config.settings, Vec::new());
+    if !settings.agents.contains_key(DEFAULT_AGENT)
+        && settings.find_default_pool(stage) == Some(name)
+    {
+        uses.push(SpeechOptions::default());
+    }
+    for (tag, choice) in settings
+        .agents
+        .values()
+        .flat_map(|agent| agent.list_speech_choices())
+    {
+        let is_used = choice.get_pool(stage).or(settings.find_default_pool(stage)) == Some(name);
+        let language =
+            (choice.language).filter(|language| tag.is_none_or(|tag| language.starts_with(tag)));
+        let options = SpeechOptions {
+            pool: None,
+            language: language.or(tag.map(String::from)),
+            voice: choice.voice.filter(|_| stage == Stage::Tts),
+        };
+        if is_used && !uses.contains(&options) {
+            uses.push(options);
+        }
+    }
+    if uses.is_empty() {
+        uses.push(SpeechOptions::default());
+    }
+    uses
+}
+
+/// Sends one request to each pool that the workers of `host_name` serve, before nodes start with its settings.
+///
+/// A missing key or a failing default pool is an error, because no call would work. Another pool's failure is a warning.
+/// The nodes' environment lacks the `uninherited_variables`.
+pub(crate) fn probe_pools(
+    config: &ClusterConfig,
+    host_name: Option<&str>,
+    uninherited_variables: &[OsString],
+) -> Result<()> {
     for stage in STAGES {
         let has_workers = |host: &Host| {
             host.workers.get(&stage) > Some(&0) && host_name.is_none_or(|name| name == host.name)
         };
-        if config.topology.hosts.iter().any(has_workers) {
-            for name in config.settings.list_used_pools(stage) {
-                load_pool(config, stage, &name)?;
+        if !config.topology.hosts.iter().any(has_workers) {
+            continue;
+        }
+        for name in config.settings.list_used_pools(stage) {
+            let (settings, table) = (
+                load_settings(config, stage, &name)?,
+                describe_table(config, stage, &name),
+            );
+            for variable in settings.list_key_variables() {
+                ensure!(
+                    !uninherited_variables.iter().any(|name| name == variable),
+                    "{table}: the supervisor's environment lacks {variable}, and changes only with `kiln cluster down` and `up`; or use `api_key_file`"
+                );
+            }
+            for options in list_uses(config, stage, &name)
+                .iter()
+                .filter(|_| !settings.is_external())
+            {
+                let probe = kiln_speech_servers::probe_pool(stage, &settings, options);
+                match build_runtime()?.block_on(probe).context(table.clone())? {
+                    Some(error) if config.settings.find_default_pool(stage) == Some(&name) => {
+                        bail!("{table}: {error}")
+                    }
+                    Some(error) => eprintln!("warning: {table}: {error}"),
+                    None => {}
+                }
             }
         }
     }
     Ok(())
+}
+
+fn build_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
 }
 
 /// Returns the agents' choices for a controller, to which the default agent's pools have no name.
@@ -163,10 +231,7 @@ pub(super) fn synthesize_prompt(config: &ClusterConfig, name: &str, text: &str) 
         let mut audio = Vec::new();
         let synthesis =
             pool.synthesize_text(text, Some(&options), |chunk| audio.extend(chunk.audio));
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
-        runtime
+        build_runtime()?
             .block_on(synthesis)
             .map_err(anyhow::Error::from_boxed)?;
         let partial_path = path.with_extension(std::process::id().to_string());
