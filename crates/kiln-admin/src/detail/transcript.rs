@@ -150,8 +150,8 @@ impl AgentSpeech {
 
 #[cfg(test)]
 mod tests {
-    use kiln_protocol::Epoch;
-    use kiln_protocol::record::{EpochRaised, PlayoutPosition, StepCommitted};
+    use kiln_protocol::record::{EpochRaised, PlayoutPosition, SegmentTimed, StepCommitted};
+    use kiln_protocol::{Epoch, Message};
 
     use super::*;
 
@@ -191,6 +191,34 @@ mod tests {
         (transcript.iter())
             .map(|utterance| format!("{}|{}", utterance.text, utterance.unplayed_text))
             .collect()
+    }
+
+    #[test]
+    fn word_times_that_follow_their_segment_apply_to_it() {
+        let segment = SegmentStarted {
+            text: "we offer".into(),
+            ..Default::default()
+        };
+        let timed = SegmentTimed {
+            word_frame_counts: vec![10, 20],
+            ..Default::default()
+        };
+        let logged = [Kind::SegmentStarted(segment), Kind::SegmentTimed(timed)].map(|kind| {
+            let record = Record {
+                kind: Some(kind),
+                ..Default::default()
+            };
+            kiln_archive::LoggedRecord {
+                frame_count: 0,
+                body: record.encode_to_vec().into(),
+            }
+        });
+        let records = crate::detail::decode_records(&logged).unwrap();
+        let transcript = build_transcript(&records, &Playback::estimate_from_records(&records));
+        assert_eq!(
+            (&*transcript[0].text, transcript[0].end_ms),
+            ("we offer", 600)
+        );
     }
 
     #[test]
