@@ -40,7 +40,7 @@ The first design took "a pipe burst in my kitchen" and most details for requests
 
 ## Size
 
-The goal for the dialogue, its language files and the default interpreter was 3,400 lines, from 4,265. They have about 4,600, of which about 330 connect the new features, and those have 1,780 more in their own files.
+The goal for the dialogue, its language files and the default interpreter was 3,400 lines, from 4,265. They have about 4,600, of which about 330 connect the new features, and those have 1,800 more in their own files.
 No reduction was attempted. Outages, several claims, verification, dictation repair and the migration of released states each have tests, so 900 fewer lines would need one of them to go.
 
 ## The blind test

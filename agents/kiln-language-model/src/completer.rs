@@ -3,13 +3,13 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use kiln_agent::{AgentError, Speech};
 use kiln_endpoint::Capacity;
 use serde_json::Value;
 
 use crate::chat::{ChatEndpoints, ChatRequest};
-use crate::settings::{EndpointSettings, is_http_url};
+use crate::settings::EndpointSettings;
 
 const DEFAULT_TIMEOUT_MS: NonZeroU32 = NonZeroU32::new(500).unwrap();
 const DEFAULT_MAX_TOKENS: u32 = 24;
@@ -25,11 +25,7 @@ pub struct TextCompleter {
 impl TextCompleter {
     /// `name` stands for the endpoint in logs. `timeout_ms` limits a whole completion.
     pub fn new(name: &str, mut settings: EndpointSettings) -> Result<Self> {
-        ensure!(
-            is_http_url(&settings.url),
-            "`url`: {:?} is not an http or https URL",
-            settings.url
-        );
+        settings.validate_url("url")?;
         let timeout_ms = *settings.timeout_ms.get_or_insert(DEFAULT_TIMEOUT_MS);
         if !settings.options.contains_key("max_completion_tokens") {
             settings

@@ -21,8 +21,13 @@ pub use settings::{EndpointSettings, Settings};
 /// Reads the secret in the environment variable `name`, if there is a name.
 fn read_secret(name: Option<&str>) -> anyhow::Result<Option<String>> {
     name.map(|name| {
-        std::env::var(name)
-            .map_err(|_| anyhow::anyhow!("the environment variable {name} is not set"))
+        std::env::var(name).map_err(|_| {
+            // Any other text may be the secret itself, pasted by mistake.
+            match name.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'_')) {
+                true => anyhow::anyhow!("the environment variable {name} is not set"),
+                false => anyhow::anyhow!("a key that ends in `_env` must name an environment variable that is set, and not have the secret"),
+            }
+        })
     })
     .transpose()
 }

@@ -53,6 +53,17 @@ pub struct EndpointSettings {
     pub(crate) options: Map<String, Value>,
 }
 
+impl EndpointSettings {
+    /// The error does not quote the URL, which may have a secret.
+    pub(crate) fn validate_url(&self, key: &str) -> Result<()> {
+        ensure!(
+            is_http_url(&self.url) && !self.url.contains('?'),
+            "`{key}` is not an http or https URL without a query"
+        );
+        Ok(())
+    }
+}
+
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ToolSettings {
@@ -159,11 +170,7 @@ impl Settings {
     /// Checks everything that needs no secret or connection.
     pub fn validate(&self) -> Result<()> {
         for (key, endpoint) in self.list_endpoints() {
-            ensure!(
-                is_http_url(&endpoint.url),
-                "`{key}`: {:?} is not an http or https URL",
-                endpoint.url
-            );
+            endpoint.validate_url(&key)?;
         }
         Prompts::from_texts(&self.prompts).context("`prompts`")?;
         for (name, template) in &self.replies {
@@ -277,6 +284,6 @@ fn is_valid_template(template: &str, is_valid_path: impl Fn(&str) -> bool) -> bo
         .is_some()
 }
 
-pub(crate) fn is_http_url(url: &str) -> bool {
+fn is_http_url(url: &str) -> bool {
     reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
 }

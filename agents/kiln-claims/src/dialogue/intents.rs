@@ -112,10 +112,11 @@ impl Step<'_> {
     /// it mentions no person and is about property or answers one of the insurer's questions.
     fn add_safety_advice(&mut self, intents: &[Intent], utterance: &Utterance) {
         let has_request = (intents.iter()).any(|intent| !matches!(intent, Intent::Loss(_)));
-        if utterance.count_unmatched_words(&[Rule::SafeWord])
-            > usize::from(has_request) + self.output.answer_word_count
-            && (utterance.matches(Rule::Person)
-                || (self.state.phase != Phase::Question && !utterance.matches(Rule::LossSubject)))
+        let has_other_subject =
+            self.state.phase == Phase::Question || utterance.matches(Rule::LossSubject);
+        if (!has_other_subject || utterance.matches(Rule::Person))
+            && utterance.count_unmatched_words(&[Rule::SafeWord])
+                > usize::from(has_request) + self.output.answer_word_count
             && !intents.contains(&Intent::Emergency)
         {
             self.add_notice(Notice::Text(Text::SafetyAdvice));

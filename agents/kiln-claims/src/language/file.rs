@@ -43,6 +43,8 @@ impl Language {
             ("consent_grammar_file", &sources.consent_grammar),
         ] {
             ensure!(is_english || source.is_some(), "`{key}` is required");
+            check_composition(source.as_deref().unwrap_or_default())
+                .with_context(|| format!("`{key}`"))?;
         }
         let patterns = parse_patterns(sources.grammar.as_deref().unwrap_or(ENGLISH_GRAMMAR));
         let language = Self {
@@ -177,6 +179,15 @@ impl Language {
         );
         Ok(())
     }
+}
+
+/// A transcript has "í" as one character, so a word with a combining accent would never match.
+pub(crate) fn check_composition(text: &str) -> Result<()> {
+    ensure!(
+        !text.contains(|character| ('\u{300}'..='\u{36f}').contains(&character)),
+        "it has combining accents; save it as composed Unicode (NFC)"
+    );
+    Ok(())
 }
 
 fn parse_patterns(grammar: &str) -> Result<Vec<kiln_agent::pattern::Pattern>> {

@@ -14,7 +14,7 @@ use kiln_agent::{Consent, Prompts, Template};
 use kiln_consent::fill_placeholders;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::file::LanguageSources;
+pub(crate) use self::file::{LanguageSources, check_composition};
 pub use self::utterance::Utterance;
 use crate::Definition;
 

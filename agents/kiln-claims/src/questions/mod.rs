@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 pub(crate) use self::answer::{Answer, AnswerContext};
+use crate::language::check_composition;
 
 /// These bound the state of a call, which has every answer.
 const MAX_QUESTION_COUNT: usize = 40;
@@ -158,6 +159,7 @@ impl Question {
             .count();
         ensure!(field_count == 1, "another question has this `field`");
         self.prompt.validate(languages).context("`prompt`")?;
+        check_composition(&serde_json::json!(self.choices).to_string()).context("`choices`")?;
         let phrases = self.list_phrases();
         let mut keys = Vec::from_iter(phrases.iter().map(|(_, name)| *name));
         keys.dedup();

@@ -55,6 +55,12 @@ async fn spanish_example_pays_also_with_a_byte_order_mark_and_crlf() {
 fn invalid_file_is_refused_with_its_cause() {
     for (file, old, new, expected) in [
         (
+            "spanish.grammar",
+            "í",
+            "i\u{301}",
+            "`grammar_file`: it has combining accents",
+        ),
+        (
             "spanish.toml",
             "oferta es de {amount}",
             "oferta es de",

@@ -112,3 +112,16 @@ async fn model_cannot_overrule_an_objection_or_approve() {
     )
     .await;
 }
+
+#[test]
+fn error_does_not_quote_a_secret() {
+    for settings in [
+        json!({"url": "http://127.0.0.1/v1?key=sk-secret", "model": "mock"}),
+        json!({"url": "http://127.0.0.1/v1", "model": "mock", "api_key_env": "sk-secret"}),
+    ] {
+        let error = TextCompleter::new("mock", serde_json::from_value(settings).unwrap())
+            .err()
+            .unwrap();
+        assert!(!format!("{error:#}").contains("sk-secret"), "{error:#}");
+    }
+}
