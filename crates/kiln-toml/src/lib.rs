@@ -45,10 +45,37 @@ pub fn parse_toml<T: DeserializeOwned>(file_name: &str, text: &str) -> Result<T,
             cause,
         }
     };
-    let deserializer =
-        toml::Deserializer::parse(text).map_err(|error| build_error(None, &error))?;
+    let deserializer = toml::Deserializer::parse(text).map_err(|error| {
+        // The span of any other syntax error may be a secret value.
+        let span = error.span().filter(|_| error.message() == "duplicate key");
+        let key = span.and_then(|span| text.get(span)).map(str::to_owned);
+        build_error(key, &error)
+    })?;
     serde_path_to_error::deserialize(deserializer).map_err(|error| {
         let key = error.path().iter().next().map(|_| error.path().to_string());
         build_error(key, error.inner())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn syntax_error_names_a_duplicate_key_and_no_value() {
+        let format_error = |text| {
+            parse_toml::<toml::Table>("a.toml", text)
+                .unwrap_err()
+                .to_string()
+        };
+        for prefix in ["", "\u{feff}"] {
+            let text = format!("{prefix}[console]\r\n[console]\r\n");
+            let error = parse_toml::<toml::Table>("a.toml", &text).unwrap_err();
+            assert_eq!(
+                error.to_string(),
+                "a.toml: `console`: duplicate key (line 2)"
+            );
+        }
+        assert!(!format_error("token = sk-secret\n").contains("secret"));
+    }
 }
