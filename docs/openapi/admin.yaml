@@ -290,7 +290,7 @@ components:
         timestamp: { type: string, format: date-time, description: The start of the attempt or the end of the call }
         transfer:
           type: object
-          description: The attempt. In the event of an ended call, its last one
+          description: The attempt. In the event of an ended call, the one whose desk answered, or else the last one
           required: [attempt, desk, reason, policy, claim, summary]
           properties:
             attempt: { type: integer, minimum: 1 }

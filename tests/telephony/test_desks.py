@@ -97,7 +97,7 @@ def send_notify(sequence: int, refer_id: int, status: str) -> list[str]:
     return [send_request("NOTIFY", sequence, f"SIP/2.0 {status}\n", headers), expect_message(200)]
 
 
-def build_sip_steps() -> list[str]:
+def build_sip_steps(*last_steps: str) -> list[str]:
     key = send_request("INFO", 2, "Signal=0\n", "Content-Type: application/dtmf-relay")
     return [
         *start_call(),
@@ -113,9 +113,7 @@ def build_sip_steps() -> list[str]:
         # This carrier ignores `Expires`, and reports the outcome while the next desk rings.
         expect_message("REFER", "tel:.15550142"),
         send_ok(),
-        *send_notify(5, 2, "480 Temporarily Unavailable"),
-        '<pause milliseconds="500"/>',
-        *send_notify(6, 3, "200 OK"),
+        *last_steps,
         *EXPECT_HANG_UP,
     ]
 
@@ -123,7 +121,12 @@ def build_sip_steps() -> list[str]:
 def test_sip_call_reaches_the_third_desk_and_a_failed_webhook_follows(tmp_path: Path) -> None:
     with start_desks(tmp_path) as (cluster, receiver):
         receiver.is_down = True
-        run_scenario(cluster, "desks", build_sip_steps())
+        steps = build_sip_steps(
+            *send_notify(5, 2, "480 Temporarily Unavailable"),
+            '<pause milliseconds="500"/>',
+            *send_notify(6, 3, "200 OK"),
+        )
+        run_scenario(cluster, "desks", steps)
         # The controllers forget their retries, so the console must deliver the events.
         for name in cluster.list_nodes("controller"):
             cluster.send_signal(name, signal.SIGKILL)
@@ -132,6 +135,16 @@ def test_sip_call_reaches_the_third_desk_and_a_failed_webhook_follows(tmp_path: 
         assert receiver.list_desks() == ["default", "housing", "night"]
         last_event = list(receiver.events.values())[-1]
         assert (last_event["type"], last_event["transfer"]["desk"]) == ("call.transferred", "night")
+
+
+def test_last_webhook_names_the_desk_that_answers_after_its_timeout(tmp_path: Path) -> None:
+    with start_desks(tmp_path) as (cluster, receiver):
+        run_scenario(cluster, "desks", build_sip_steps(*send_notify(5, 2, "200 OK")))
+        wait_until(lambda: len(receiver.events) == 4)
+        [event] = [
+            event for event in receiver.events.values() if event["type"] == "call.transferred"
+        ]
+        assert (event["transfer"]["attempt"], event["transfer"]["desk"]) == (2, "housing")
 
 
 def post_form(cluster: Cluster, path: str, **fields: str) -> ElementTree.Element:

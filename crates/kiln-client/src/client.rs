@@ -216,12 +216,12 @@ impl<Id: Copy + Eq> Client<Id> {
 
     /// Closes the call after the frames sent so far. `Ended` follows once the close is durable.
     pub fn close_call(&mut self, now: Timestamp, handle: CallHandle, reason: CloseReason) {
-        self.send_close(now, handle, reason, None);
+        self.close_transferred_call(now, handle, reason, None);
     }
 
     /// Closes the call as a hang-up, unless the controller has just asked for a redirect.
     pub fn report_stream_stop(&mut self, now: Timestamp, handle: CallHandle) {
-        self.send_close(now, handle, CloseReason::CallerHungUp, Some(true));
+        self.send_close(now, handle, CloseReason::CallerHungUp, Some(true), None);
     }
 
     fn send_close(
@@ -230,12 +230,14 @@ impl<Id: Copy + Eq> Client<Id> {
         handle: CallHandle,
         reason: CloseReason,
         may_be_redirect: Option<bool>,
+        answered_attempt: Option<u32>,
     ) {
         self.send_last_control(now, handle, |frame_count| {
             client_control::Kind::Close(Close {
                 frame_count,
                 reason: reason.into(),
                 may_be_redirect,
+                answered_attempt,
                 clock_us: Some(now.as_micros()),
             })
         });

@@ -127,6 +127,8 @@ pub(crate) struct Call {
     /// A controller has admitted the call or logged this source.
     has_started: bool,
     is_ringing_transfer_target: bool,
+    /// The transfer attempt whose desk answered after its timeout.
+    answered_attempt: Option<u32>,
     sent_frame_count: u32,
     has_carrier_state: bool,
     has_copy: bool,
@@ -176,6 +178,7 @@ impl Call {
             is_returning: false,
             has_started: false,
             is_ringing_transfer_target: false,
+            answered_attempt: None,
             sent_frame_count: 0,
             has_carrier_state: false,
             has_copy: false,
@@ -397,7 +400,12 @@ impl Call {
         }
         self.flush_frames(now, context);
         self.phase = Phase::Closing(reason);
-        context.driver.client.close_call(now, self.handle, reason);
+        (context.driver.client).close_transferred_call(
+            now,
+            self.handle,
+            reason,
+            self.answered_attempt,
+        );
         if self.is_discarding_caller() {
             self.release_carrier(LegOutcome::Completed);
         }

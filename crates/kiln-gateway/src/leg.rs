@@ -117,6 +117,8 @@ pub enum Command {
     /// The carrier is ringing the transfer target; the call is on hold until the outcome.
     StartTransfer,
     FailTransfer(TransferFailed),
+    /// The desk of this attempt answered after its timeout. `Close` follows.
+    RecordLateAnswer(u32),
     Close(CloseReason),
     /// Stops receiving and leaves the call to its other sources.
     EndSource,

@@ -193,6 +193,10 @@ pub(super) fn list_events(records: &[Record]) -> Vec<CallEvent> {
                     ),
                 )
             }
+            Kind::TransferAnswered(attempt) => (
+                "transfer",
+                format!("the desk of attempt {attempt} answered after its timeout"),
+            ),
             Kind::TransferFailed(failed) => (
                 "transfer_failed",
                 describe_failure(failed.cause()).to_owned(),

@@ -34,10 +34,17 @@ pub(super) fn list_final_events(call: &CallDetail) -> Vec<Event> {
             .filter(|transfer| !is_announced(transfer.attempt))
             .filter_map(|transfer| build_transfer_event(call, transfer.attempt)),
     );
+    let is_answered = |attempt| {
+        (call.records.iter()).any(|record| record.kind == Some(Kind::TransferAnswered(attempt)))
+    };
+    let final_transfer = (transfers
+        .iter()
+        .find(|transfer| is_answered(transfer.attempt)))
+    .or(transfers.last());
     let duration_ms = call.listing.duration_ms;
     events.push(Event {
         id: call.listing.id.to_string(),
-        body: build_body(call, event_type, duration_ms, transfers.last().copied()),
+        body: build_body(call, event_type, duration_ms, final_transfer.copied()),
     });
     events
 }

@@ -80,6 +80,13 @@ impl Call {
         }
     }
 
+    /// Handles the client's report that the desk of `attempt` answered after its timeout.
+    pub fn handle_transfer_answer(&mut self, attempt: u32, context: &mut Context) {
+        if self.phase != Phase::Closed && attempt < self.transfers.last_attempt {
+            self.append_record(Kind::TransferAnswered(attempt), context);
+        }
+    }
+
     /// Tries the desk that the plans have named, or the default one.
     pub(super) fn start_transfer(&mut self, reason: CloseReason, context: &mut Context) {
         let name = (self.transfers.request.desk.as_deref()).unwrap_or(DEFAULT_DESK);

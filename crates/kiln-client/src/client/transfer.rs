@@ -1,7 +1,8 @@
-//! The desk of a transfer, and the report of its failure.
+//! The desk of a transfer, and the report of its outcome.
 
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{Transfer, TransferFailed, client_control};
+use kiln_protocol::record::CloseReason;
 
 use super::Client;
 use crate::CallHandle;
@@ -10,6 +11,17 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Returns the desk to ring for the call's latest `EndRequested`, if that names one.
     pub fn get_transfer(&self, handle: CallHandle) -> Option<&Transfer> {
         self.calls.get(handle.index())?.transfer.as_deref()
+    }
+
+    /// Like [`Self::close_call`]. `answered_attempt` is the attempt whose desk answered after its timeout.
+    pub fn close_transferred_call(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        reason: CloseReason,
+        answered_attempt: Option<u32>,
+    ) {
+        self.send_close(now, handle, reason, None, answered_attempt);
     }
 
     /// Reports that the desk was busy and the caller is still on the line. Another `EndRequested`

@@ -206,6 +206,15 @@ impl Controller {
             (Kind::RequestRelease(_), Some(index)) => self.handle_release_request(index),
             (Kind::OfferBacklog(_), Some(index)) => self.handle_backlog_offer(index, route),
             (Kind::Close(close), Some(index)) => {
+                if let Some(attempt) = close.answered_attempt
+                    && self
+                        .drive_call(index, |call, context| {
+                            call.handle_transfer_answer(attempt, context)
+                        })
+                        .is_err()
+                {
+                    return Ok(());
+                }
                 let hosted = &mut self.calls[index];
                 if let Some(shed) = &mut hosted.shed {
                     shed.record_source_end();

@@ -159,6 +159,7 @@ fn new_owner_completes_a_hang_up_that_its_predecessor_had_not_confirmed() {
     let close = kiln_protocol::ingest::Close {
         frame_count: 0,
         may_be_redirect: None,
+        answered_attempt: None,
         clock_us: None,
         reason: kiln_protocol::record::CloseReason::AgentHungUp.into(),
     };

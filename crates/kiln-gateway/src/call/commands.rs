@@ -31,6 +31,7 @@ impl Call {
             }
             Command::StartTransfer => self.start_transfer(now, context),
             Command::FailTransfer(failure) => self.fail_transfer(now, context, failure),
+            Command::RecordLateAnswer(attempt) => self.answered_attempt = Some(attempt),
             Command::Close(reason) => self.close(now, context, reason),
             Command::Redirect => self.redirect_stream(now),
             Command::EndSource => self.end_source(now, context),

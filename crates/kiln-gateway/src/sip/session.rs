@@ -156,6 +156,8 @@ struct Session {
     phase: Phase,
     /// The desk of `Phase::Transferring`.
     desk: Option<Box<crate::desk::Desk>>,
+    /// The CSeq and the attempt of each REFER to a desk that this session has sent.
+    refer_attempts: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -232,6 +234,7 @@ impl Session {
             pending_invite: None,
             phase: Phase::Active,
             desk: None,
+            refer_attempts: Vec::new(),
         }
     }
 

@@ -115,6 +115,8 @@ impl Session {
             build_header("Refer-To", format!("<{target}{uri_header}>")),
             build_header(CALL_ID_HEADER, call_id),
         ];
+        let sequence = self.state.dialog.get_next_sequence();
+        (self.refer_attempts).extend(self.desk.as_ref().map(|desk| (sequence, desk.attempt)));
         self.send_request(Method::Refer, headers, Vec::new());
         Some(Transfer::new(reason))
     }
@@ -161,8 +163,8 @@ impl Session {
                 .header_value("Subscription-State")
                 .unwrap_or_default(),
         );
-        let is_stale = parse_refer_sequence(&request.header_value("Event").unwrap_or_default())
-            < self.state.first_live_refer;
+        let sequence = parse_refer_sequence(&request.header_value("Event").unwrap_or_default());
+        let is_stale = sequence < self.state.first_live_refer;
         let is_outcome = status >= Some(200) || is_last;
         if is_outcome
             && self.phase.has_leg()
@@ -185,6 +187,15 @@ impl Session {
             Some(..200 | 408 | 480 | 487) | None => Err(TransferFailureCause::NoAnswer),
             Some(_) => Err(TransferFailureCause::Busy),
         };
+        if is_stale
+            && outcome.is_ok()
+            && let Some(&(_, attempt)) =
+                (self.refer_attempts.iter()).find(|refer| refer.0 == sequence)
+        {
+            self.leg
+                .send_command(Command::RecordLateAnswer(attempt))
+                .await;
+        }
         match &mut self.phase {
             // The caller has left, although the transfer had timed out.
             Phase::Active if outcome.is_ok() => self.close_call(CloseReason::Transferred).await,
