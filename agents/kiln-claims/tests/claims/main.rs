@@ -14,4 +14,5 @@ mod payout;
 mod questions;
 mod random_interpreter;
 mod server;
+mod third_independent;
 mod upgrade;
