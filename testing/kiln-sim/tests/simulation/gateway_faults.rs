@@ -334,3 +334,30 @@ fn gateway_that_all_calls_have_left_does_not_count_as_cut_off_from_the_carrier()
     ];
     run_without_failures(&scenario);
 }
+
+#[test]
+fn late_audio_of_a_returning_gateway_is_logged_gradually() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.call_count = 60;
+    scenario.faults = vec![build_fault(Action::Pause, &[0], 15, 5)];
+    let outcome = run_without_failures(&scenario);
+    let is_late_audio = |entry: &&TraceEntry| match entry.event {
+        TraceEvent::RecordDurable {
+            call_id,
+            record_index,
+            ..
+        } => matches!(
+            outcome.records[&call_id][record_index as usize].kind,
+            Some(Kind::LateFrames(_))
+        ),
+        _ => false,
+    };
+    let entries = Vec::from_iter(outcome.trace.iter().filter(is_late_audio));
+    let duration = entries.last().unwrap().time - entries[0].time;
+    // A scan, every 100 ms, ends with the backlog that exceeds 200 frames.
+    let scan_count = get_count(&outcome, "controller.late_frames") / 300;
+    assert!(
+        scan_count >= 2 && duration >= Duration::from_millis(100 * (scan_count - 1)),
+        "{duration:?} for {scan_count} scans"
+    );
+}
