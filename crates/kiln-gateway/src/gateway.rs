@@ -647,6 +647,7 @@ impl Gateway {
             drain_age_ms: (self.drain_deadline)
                 .map(|deadline| (now + DRAIN_TIMEOUT - deadline).as_millis() as u32),
             load: self.admission.report_load(self.count_active_calls()).into(),
+            planned_limit: Some(self.admission.compute_load(0).limit),
             hears_carrier: self
                 .carrier_silence
                 .check_interval(CHECK_INTERVAL, silence_weight),

@@ -199,8 +199,10 @@ pub fn compute_failover_weights(loads: impl Iterator<Item = Load> + Clone) -> Ve
     let level = 1.0 + FAILOVER_LEVEL * f64::from(total.call_count) / loads.clone().count() as f64;
     Vec::from_iter(loads.map(|Load { call_count, limit }| {
         let limit = f64::from(limit).max(MIN_HEADROOM_SHARE);
-        (level.min(MAX_FAILOVER_RATIO * limit) - f64::from(call_count))
-            .max(MIN_FAILOVER_HEADROOM_SHARE * level.min(limit))
+        let room = (level - f64::from(call_count)).max(MIN_FAILOVER_HEADROOM_SHARE * level);
+        // Nodes that are all past their limits are evened out too.
+        let min_weight = MIN_FAILOVER_HEADROOM_SHARE * room * (limit / level).min(1.0);
+        (MAX_FAILOVER_RATIO * limit - f64::from(call_count)).clamp(min_weight, room)
     }))
 }
 

@@ -227,7 +227,10 @@ impl Clients {
                 state: self.monitor.get_state(index),
                 accepts_moves: self.monitor.is_stable(index) && !report.is_slow,
                 affinity: Affinity::None,
-                load: report.load.into(),
+                load: Load {
+                    call_count: report.load.call_count,
+                    limit: report.planned_limit.unwrap_or(report.load.limit),
+                },
             });
         place_call(purpose, candidates, &mut self.rng)
     }

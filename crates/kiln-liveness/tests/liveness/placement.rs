@@ -32,7 +32,7 @@ fn calls_are_placed_by_health_headroom_and_zone() {
     let rebalance = Rebalance(build_load(2000));
     for (purpose, nodes, expected) in [
         (Failover, [(Healthy, 400), (Healthy, 800)], [70, 30]),
-        (Failover, [(Healthy, 950), (Healthy, 2000)], [75, 25]),
+        (Failover, [(Healthy, 950), (Healthy, 2000)], [95, 5]),
         (Failover, [(Healthy, 2000), (Slow, 0)], [100, 0]),
         (Failover, [(Down, 0), (Suspect, 0)], [0, 100]),
         (Failover, [(Down, 0), (Down, 0)], [0, 0]),
@@ -115,4 +115,12 @@ fn calls_even_out_whatever_the_limits_and_a_low_limit_stops_a_node() {
             "{purpose:?} {call_counts:?}"
         );
     }
+}
+
+#[test]
+fn failover_evens_out_nodes_that_are_all_past_their_limits() {
+    let loads = [[(150, 100); 6], [(420, 100); 6]].concat();
+    let call_counts = place_calls(Purpose::Failover, &loads, 5600);
+    let max_count = *call_counts.iter().max().unwrap();
+    assert!(max_count < 752 * 115 / 100, "{call_counts:?}");
 }
