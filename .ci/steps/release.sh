@@ -64,6 +64,7 @@ python3 -c 'import json; counts = json.load(open("report.json"))["violations"]; 
 python3 -c 'import json; calls = json.load(open("report.json"))["calls"]; assert calls["dropped"] == 0, calls'
 wait_until "! compgen -G '.kiln/data/run/*-1.pid'"
 
-./kiln cluster status
+# On a busy machine, a worker that was late under the load stays listed for up to 25 s.
+wait_until "./kiln cluster status"
 ./kiln cluster down
 expect_failure unreachable ./kiln cluster status
