@@ -18,6 +18,9 @@ const DIGITS: [char; 10] = ['0', '1', '2', '3', '4', '5', '6', '7', '8', '9'];
 pub(super) struct Dictations {
     heard: Vec<String>,
     rejected: Vec<String>,
+    /// The length of `heard` at the first read-back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    read_back_length: Option<usize>,
 }
 
 /// The edit distances from a number to each prefix of a dictation.
@@ -96,9 +99,15 @@ fn rank_numbers(dictations: &[&String]) -> Vec<(usize, String)> {
 }
 
 impl Dictations {
-    /// Returns whether the caller has had to say the number again.
-    pub fn is_repeated(&self) -> bool {
-        self.heard.len() > 1
+    pub fn record_read_back(&mut self) {
+        if !self.heard.is_empty() {
+            self.read_back_length.get_or_insert(self.heard.len());
+        }
+    }
+
+    /// Returns whether the caller has said the number again since the agent first read it back.
+    pub fn is_read_back_corrected(&self) -> bool {
+        (self.read_back_length).is_some_and(|length| self.heard.len() > length)
     }
 
     /// Adds the digits `latest`, which correct the number `rejected`. Returns the unrejected number

@@ -209,7 +209,7 @@ impl Step<'_> {
         let has_failed_dictation = remark == Some(Text::InvalidPolicyNumber)
             || matches!(self.state.partial_number, Some((NumberKind::Policy, _)))
             || (self.state.phase == Phase::Confirmation(Confirmation::Claim)
-                && self.state.dictations.is_repeated())
+                && self.state.dictations.is_read_back_corrected())
             || (self.state.phase == Phase::PolicyNumber && self.state.counts.failure > 0);
         if has_failed_dictation
             && ending == Ending::Continue

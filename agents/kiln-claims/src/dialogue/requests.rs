@@ -94,7 +94,10 @@ impl Step<'_> {
                 self.add_notice(Notice::Text(Text::NothingChanged));
             }
             Request::Cancellation(answered) => return self.serve_cancellation(&answered),
-            Request::Claim(_) => return Some(Phase::Confirmation(Confirmation::Claim)),
+            Request::Claim(_) => {
+                state.dictations.record_read_back();
+                return Some(Phase::Confirmation(Confirmation::Claim));
+            }
             // Without a claim, the caller has not confirmed whose policy would get the number.
             Request::Contact(_) if state.claim_index.is_none() => {
                 self.report_dropped_request(&request)
