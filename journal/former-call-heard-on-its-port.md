@@ -18,6 +18,6 @@ behind NAT. With a port for each call at the carrier, and a second call that had
 ## Delayed audio exceeded the rate limit
 
 Two stops of 10 s of the generator at 120 calls crossed no audio. Its 93 drops came at the stops, where callers time out on their own backlog. But 7,055 delivered frames were missing:
-a stall is filled, its delayed packets are appended too, and both counted against the lead of 15 s. Filled time whose audio then arrives now raises the limit, by at most 60 s.
+a stall is filled, its delayed packets are appended too, and both counted against the lead of 15 s. Filled time whose audio then arrives now raises the limit, by at most 60 s, and the same run loses none.
 
 **Test.** `audio_that_the_network_held_is_logged_however_much_of_its_stalls_was_filled`.

@@ -8,3 +8,6 @@
 | A loss after "2400#" voided nothing if she pressed "#" again | Every key moved the start of the approval | Keys after the first "#" do not |
 
 **Test.** `reported_loss_of_the_terms_counts_when_a_later_report_is_in_the_same_batch`, `repeated_hash_does_not_outweigh_a_loss_after_the_amount`.
+
+A seeded test then judged random answers on a trunk with losses, stalls, moves and late or absent word times by what the caller heard: 1,530 payouts in 4,000 calls, none wrong.
+It finds 5 wrong ones in 300 calls if reports are ignored, but does not find the first fault above.

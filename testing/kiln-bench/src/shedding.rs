@@ -55,22 +55,42 @@ pub(crate) fn is_shed(timeline: &Timeline, schedule: &Schedule) -> bool {
     let Some(notice_time) = find_notice_time(timeline) else {
         return false;
     };
-    let (mut agent_end, mut caller_end) = (Duration::ZERO, Duration::ZERO);
-    for (time, event) in timeline.iter().filter(|(time, _)| *time < notice_time) {
-        match event {
-            CallEvent::AgentSpoke { duration, .. } => agent_end = agent_end.max(*time + *duration),
-            CallEvent::TurnEnded => caller_end = caller_end.max(*time),
-            CallEvent::Backchannel | CallEvent::Noise => {
-                caller_end = caller_end.max(*time + SHORT_SOUND_DURATION)
-            }
-            _ => {}
-        }
-    }
+    let events = timeline.iter().filter(|(time, _)| *time < notice_time);
+    let agent_ends = events.clone().filter_map(|(time, event)| match event {
+        CallEvent::AgentSpoke { duration, .. } => Some(*time + *duration),
+        _ => None,
+    });
+    let agent_end = agent_ends.max().unwrap_or_default();
     schedule.iter_shortages().any(|shortage| {
+        let start = shortage.start.max(agent_end);
+        let (mut caller_end, mut is_in_turn, mut has_missed_pause) = (Duration::ZERO, false, false);
+        for (time, event) in events.clone() {
+            let sound_duration = match event {
+                CallEvent::TurnStarted(_) | CallEvent::TurnEnded => Duration::ZERO,
+                CallEvent::Backchannel | CallEvent::Noise => SHORT_SOUND_DURATION,
+                _ => continue,
+            };
+            let is_turn_end = *event == CallEvent::TurnEnded;
+            has_missed_pause |=
+                !(is_in_turn || is_turn_end) && *time > start.max(caller_end) + MAX_PAUSE;
+            is_in_turn = matches!(event, CallEvent::TurnStarted(_)) || is_in_turn && !is_turn_end;
+            if !matches!(event, CallEvent::TurnStarted(_)) {
+                caller_end = caller_end.max(*time + sound_duration);
+            }
+        }
         (shortage.start..shortage.end + MAX_TURN_DURATION).contains(&notice_time)
-            && (notice_time <= shortage.start.max(agent_end) + MAX_NOTICE_DELAY
-                || notice_time <= caller_end + MAX_PAUSE)
+            && (notice_time <= start + MAX_NOTICE_DELAY
+                || notice_time <= caller_end + MAX_PAUSE && !has_missed_pause)
     })
+}
+
+/// Returns whether the notice of a shed call answered a turn that would be unanswered after `deadline`.
+pub(crate) fn is_answered_by_notice(
+    deadline: Duration,
+    timeline: &Timeline,
+    schedule: &Schedule,
+) -> bool {
+    find_notice_time(timeline).is_some_and(|time| time <= deadline) && is_shed(timeline, schedule)
 }
 
 /// Returns whether a turn that ends at `time` shows how the calls that continue fare in a shortage.
@@ -109,6 +129,52 @@ mod tests {
                 is_shed(&timeline.to_vec(), &schedule),
                 expected,
                 "notice_s {notice_s}"
+            );
+        }
+    }
+
+    fn build_timeline(events: &[(u64, CallEvent)], notice_s: u64) -> (Timeline, Schedule) {
+        let mut schedule = Schedule::default();
+        schedule.add_shortage(Duration::from_secs(100)..Duration::from_secs(120));
+        let events = (events.iter().cloned()).chain([(notice_s, build_prompt(NOTICE_TEXT))]);
+        let timeline = events.map(|(time_s, event)| (Duration::from_secs(time_s), event));
+        (timeline.collect(), schedule)
+    }
+
+    fn build_prompt(text: &str) -> CallEvent {
+        CallEvent::AgentSpoke {
+            text: text.to_owned(),
+            duration: Duration::from_secs(1),
+            reply: None,
+        }
+    }
+
+    #[test]
+    fn notice_must_come_in_the_first_long_pause() {
+        for (second_turn_s, expected) in [(106, true), (107, false)] {
+            let events = [
+                (102, CallEvent::TurnEnded),
+                (second_turn_s, CallEvent::TurnStarted("hello".into())),
+                (114, CallEvent::TurnEnded),
+            ];
+            let (timeline, schedule) = build_timeline(&events, 118);
+            assert_eq!(is_shed(&timeline, &schedule), expected);
+        }
+    }
+
+    #[test]
+    fn notice_answers_no_turn_that_was_already_overdue() {
+        let events = [
+            (102, CallEvent::TurnEnded),
+            (114, build_prompt("One moment please.")),
+        ];
+        let (timeline, schedule) = build_timeline(&events, 116);
+        assert!(is_shed(&timeline, &schedule));
+        for (deadline_s, expected) in [(116, true), (112, false)] {
+            let deadline = Duration::from_secs(deadline_s);
+            assert_eq!(
+                is_answered_by_notice(deadline, &timeline, &schedule),
+                expected
             );
         }
     }

@@ -563,8 +563,12 @@ fn record_turns(
                 .map_or("", |(name, _)| name),
         };
         metrics.record_turn(&turn, &labels);
-        let is_shed =
-            turn.reply_delay.is_none() && shedding::is_shed(session.read_timeline(), schedule);
+        let is_shed = turn.reply_delay.is_none()
+            && shedding::is_answered_by_notice(
+                turn.get_wait_end(),
+                session.read_timeline(),
+                schedule,
+            );
         metrics.calls.shed_turns += u64::from(is_shed);
         if shedding::is_shortage_settled(turn.end_time, schedule)
             && shedding::find_notice_time(session.read_timeline()).is_none()

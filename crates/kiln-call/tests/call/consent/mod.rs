@@ -11,6 +11,7 @@ mod missing_audio;
 mod other_voice;
 mod playout_delay;
 mod playout_report;
+mod random_line;
 mod sweep;
 mod timers;
 mod word_times;
@@ -108,11 +109,15 @@ fn start_call() -> Session {
 /// Starts a call whose client has declared `evidence`.
 fn start_carrier_call(evidence: PlayoutEvidence) -> Session {
     let mut session = start_call();
+    declare_evidence(&mut session, evidence);
+    session
+}
+
+fn declare_evidence(session: &mut Session, evidence: PlayoutEvidence) {
     session.host.call.set_playout_evidence(evidence);
     if let Some(Kind::CallOpened(opened)) = &mut session.host.records[0].1.kind {
         opened.set_playout_evidence(evidence);
     }
-    session
 }
 
 fn start_after_request() -> Session {
