@@ -3,8 +3,8 @@
 ## Problem
 Controllers, log replicas and workers took 11.5 µs for each call's 20 ms at `e43f86a1`. The goal is half of that.
 
-## Result
-**It is missed: the three take 20% less** (medians of 2.56 and 2.03 cores for 4,730 calls, three alternating runs; [the table](../docs/performance.md#cost)).
+## The first round
+**It is missed: the three take 20% less** (medians of 2.56 and 2.03 cores for 4,730 calls, three alternating runs).
 Controllers gained 10%, replicas 24% and workers 27%. The dialogue changed in between, so the runs also differ in their work: more and shorter turns, more
 agent audio and far fewer payouts. The gains that were measured by themselves are in [huge pages](huge-text.md), [the log](log-cost.md) and [model requests](model-requests.md).
 
@@ -41,3 +41,53 @@ Eight cores admit 6,690 SIP calls, not 10,000. Gateways then take 10.3 µs a fra
 ## Commands under load
 With 2,500 live calls of up to 100 s, one run each: `cluster status` took 0.06 s, searches 0.06-0.15 s, `calls show` 0.09 s, an export 0.13 s, a refused erasure 0.44 s,
 and the console's API at most 0.03 s. Long calls and a large archive were not timed.
+
+## The second round
+**The goal is still missed: the three take 27% less** ([medians of 2.74 and 2.00 cores](../docs/performance.md#cost); the pairs gave 36%, 26% and 19%).
+The machine became faster during those runs, which the old build showed and the new one did not. The new runs have 13% more turns.
+
+| Change | Its own gain |
+|---|---|
+| [A block cache, and a huge page for each worker](heap.md#second-round) | 12% of the workers, about 4% of the controllers |
+| [Two log groups for each writer](log-mesh.md) | Nothing with one group. With six, 17% of the controllers and 13% of the replicas |
+| Prefetching what a frame reads. An `Option`'s tag and a `SmallVec`'s length lay outside the prefetched bytes | Those loads had 6% of a controller's samples. Not measured afterwards |
+| Maintenance every 500 ms, summaries in batches, a pack's blocks prefetched | Half as many packs. Their CPU time was not measured apart |
+| Probing change streams instead of listing them | The listings had grown to 24-31 ms/s for three replicas within 20 minutes. Not measured afterwards |
+
+| Rejected | Why |
+|---|---|
+| Runs of eight frames | 3% of the log and 2% of the controllers, as much as the unchanged workers differed. Acknowledgements took 39 ms longer |
+| Later `tts` chunks that wait for another wake-up | By count it saves 0.6 of a turn's 11. The last chunk cannot wait, because it frees the slot for the controller |
+| Workers that report their load unasked | About 1% by count, and a probe also tests the other direction |
+| A faster pitch | 4% of a controller in a build without link-time optimization, and under 0.5% in the shipped one. Profile the shipped build |
+
+### The limit, counted again
+A miss to memory takes 200 ns on these machines. A C program that only sleeps in `epoll_wait` and sends 3 kB takes 32 µs a wake-up, in 120 processes. At 5,000 calls:
+
+| Cost | Measured, cores | Limit | Count |
+|---|---|---|---|
+| Workers' wake-ups | 0.58 | 0.40 | 12,600 a second at 32 µs: 27 for each turn |
+| The dialogue and its tool requests | 0.18 | 0.05, estimated | |
+| Controllers' system calls | About 0.20 | 0.15 | 7,000 sends at 14 µs, most of it the wake-up, and as many reads at 8 µs |
+| Controllers' own work | About 0.57 | 0.20 | The roofline's 0.8 µs a frame |
+| The log | 0.44 | 0.25 | The earlier 1.0 µs a frame |
+| Total | 2.0 | 1.05 | |
+
+So the cost is within twice this limit, and the goal of 1.37 cores is 1.3 times it. The earlier limit of 0.88 put a worker's wake-up at 24 µs. What remains is flat:
+outside the kernel, no function has a tenth of a role's samples. Fewer wake-ups need fewer requests, or fewer processes than the profile's fleet.
+
+### 40,000 calls on one machine
+Eighteen writers with direct I/O and `fdatasync`, for 2 or 3 s each:
+
+| Load | Result |
+|---|---|
+| Syncs of 4 KiB | 2,100 a second, all that were asked for, at 0.8 ms |
+| Overwriting, as fast as possible | 3.4 GB/s, and 3.9 without syncs |
+| 1.15 GB/s into new blocks | 0.69 GB/s, with syncs of up to 1.2 s |
+
+So syncs are no limit, and neither is amplification: the journals hold 1.2 times three copies of the audio. Bytes are, and most of all new blocks. A slow sync also deferred
+the uploads to an archive in memory, so the journals then grew into more new blocks. That is fixed.
+
+It was not enough. On another machine, the journals wrote 1.0-1.1 GB/s with the disk 70-95% busy, and their footprint grew from 6 to 10 GB with the checkpoints.
+Acknowledgements took 288 ms at p50, and calls were ended by the thousand within seconds. Parts every 2 s did not help. The host stole
+6-9% of the CPU in both runs. 25,000 calls on a quiet host kept the disk 58% busy. Storing fewer than three copies of the caller's audio is the only large saving left.
