@@ -285,3 +285,62 @@ One run, valid with 27 of 32 generators.
 **Answer.** They do, but each new controller was the emptiest, so it got every new call, and answered only its share. Up to 280 calls rang there for 5 s, and the client gave up at 6 s.
 A new call now avoids a ringing controller (`cfa88ec2`). The dropped call was a transfer that her objection had caused, and whose announcement she interrupted four times.
 The first attempt did not start: the stand-in for S3 forwarded in a loop when two hosts created one object at once.
+
+## With an even spread, at `2d1d90fc`
+
+**Question.** Calls are now spread by their counts, a muted call leaves a late log group, `tts` has less to do and inaudible stalls stay so.
+Does a zone's loss drop no call, and does `peak` meet its goals in a valid run?
+
+The 251 machines of the run at `f18ea6e3`, with the quietest 80 of 85 generators. Hosts stole 5-18% at the median of each role. One run of each workload. **Both are valid**,
+with 10 and 15 invalid generators.
+
+| `peak` | Goal | Measured | With all generators | Baseline, invalid |
+|---|---|---|---|---|
+| p50, p90, p99 in ms | p90 660 | 535, **699**, 2,617 | 536, 702, 2,636 | 572, 706, 4,739 |
+| Cut-offs | 0.4% | 0.37% | 0.37% | |
+| Stutter; its floor | 5%, and 1.5 times the floor | 4.23%; 3.05% | 5.99% | 19.8% |
+| Refused | 0.1% | **0.12%** | 0.12% | |
+| Dropped | 0 | **2** of 39,445 | 2 | 0 |
+| `frames_lost`, `stale_audio`, `talk_overs` | 0 | **3**, 0, **2** | 3, 0, 2 | 105, 53, 29 |
+| Calls that changed controller; gateway | | 4,918; 42 | | 23,686; 1,010 |
+| Cores of gateways, controllers, log, workers | | 18.6, 11.4, 6.6, 9.5 | | 27.7, 11.4, 8.6, 14.2 |
+
+| `silent-zone-loss` | Goal | Measured | At `df66a7bb` | Baseline |
+|---|---|---|---|---|
+| Dropped | 0 | **2** of 36,257 | 38 | 3,282 |
+| A new leg: p50, p90, p99 in s | p99 1 | 0.8, 1.6, **31.5** | 0.9, 1.6, 25 | 0.9, 9.4, last 33 |
+| Dead air after the fault: p50, p99 in s | 1, 3 | **1.3, 4.4** | 1.6, 4.4 | 2.0, 9.1 |
+| p90 in the fault; outside it, in ms | 1,000; 660 | **1,852; 717** | 2,086; 808 | 3,416 |
+| The fullest surviving gateway, over the mean | 1.3 | 1.17 | 1.44 | |
+| Stutter outside the fault; its floor | | 7.4%; 10.2% | 15.7%; 3.5% | |
+| `frames_lost`, `stale_audio`, `talk_overs`, `words_lost` | 0 | **7, 1, 27, 2** | 1, 6, 84, 0 | 14, 604, 176, 0 |
+| p90 by 10 s from the fault on, in ms | | 2,466, 1,589, 1,106, 930, 750 | 2,247, 1,200, 1,210, 2,290, 883 | |
+
+| `peak`, mean ms after the last word | Final transcript | First words | First audio | Wait ends | Sent | Heard | Limit | Turns that the wait decides |
+|---|---|---|---|---|---|---|---|---|
+| Typical | 266 | 341 | 465 | 416 | 496 | 532 | 480 | 17% |
+| p90 | 305 | 436 | 599 | 494 | 642 | 691 | 624 | 26% |
+| Slowest 1% | 260 | 1,830 | 2,847 | 3,180 | 3,375 | 3,461 | 1,904 | 90% |
+
+| Median, % of one core: `peak`; in the fault | Computing | Kernel | Waiting for a core | Disk, MB/s | Whole host busy |
+|---|---|---|---|---|---|
+| Gateway | 10; 12 | 11; 14 | 7; 19 | | 34; 34 |
+| Controller | 28; 35 | 11; 13 | 6; 7 | | 37; 41 |
+| Log replica | 15; 16 | 11; 14 | 15; 24 | 49; 50 | 34; 36 |
+| 169 workers | 32; 34 | 19; 16 | 61; 52 | | 23; 23 |
+
+| Seconds from the fault until | Half | 90% | All | The last |
+|---|---|---|---|---|
+| A surviving gateway has its calls | 2.5 | 8.5 | 8.5 | Its host lost 46% of its CPU |
+| A surviving controller has its calls | 13 | 13.5 | 19 | Most calls had moved at 2 s. About 2,700 moved again from 10 to 15 s |
+
+**Answer.** Nearly. No machine is half busy, so what remains is waiting:
+
+| Miss | What stands in the way |
+|---|---|
+| p90 of `peak` | The way to the caller and back takes 49 ms at p90, against about 12 on one machine, and each of the six hops to workers crosses hosts that lose a seventh of their CPU |
+| The gateways' own gaps | 74% are expired leases, where the log acknowledged nothing for 500 ms. Pauses and unread input are 13% each |
+| p90 in the fault | `tts` was asked for 107-127% of the surviving slots. It is 70% busy without a fault, and up to 83% when the ramp ends |
+| `frames_lost` | All four calls were hung up by the agent. Up to five frames were still in the network when the gateway stopped receiving, and the BYE took 0.2 to 1.3 s |
+| `words_lost` | A frozen gateway delivered her first "thanks, goodbye" as the call closed. She had repeated it |
+| `talk_overs` | In both of `peak`'s, the network held her speech for 110 to 230 ms, and the checker knows a packet's departure only to within 60 ms. The others are not traced |
