@@ -39,7 +39,10 @@ the benchmark's details. The cost is that an injury in a sentence about property
 | Before | 15.9 | `long-calls` 14.9 |
 | Less advice, options after the 4th and then every 2nd detail, "Thank you, I'm adding those details." | 15.6 | `long-calls` 16.4 |
 | "I'm adding that." | 14.1 | `slow-callers` 13.8, a short run of `growth` 13.7 |
-| "Thank you." before "What happened?" (shipped) | 14.4 | `slow-callers` 14.1, `long-calls` 14.2, `surge` 14.4 |
+| "Thank you." before "What happened?" (shipped) | 14.3 to 14.4 | `slow-callers` 14.0 to 14.2, `long-calls` 14.2, `surge` 14.4 |
 
 The last row is from `measure_turns`, with two seeds each. The options are more frequent because long calls would otherwise fall under the required 14 words.
 So the floor, not the dialogue, now sets the load of `tts`: any further trim of one workload must be given back in another sentence.
+
+"Found that policy." in place of "Thank you." gave 14.5 and 14.2. It was not kept: it shifts the call against the television of the test
+`sound_that_begins_during_a_reply_interrupts_it_at_most_once`, which then fails. The cause of that sensitivity was not investigated.
