@@ -88,6 +88,17 @@ Eighteen writers with direct I/O and `fdatasync`, for 2 or 3 s each:
 So syncs are no limit, and neither is amplification: the journals hold 1.2 times three copies of the audio. Bytes are, and most of all new blocks. A slow sync also deferred
 the uploads to an archive in memory, so the journals then grew into more new blocks. That is fixed.
 
-It was not enough. On another machine, the journals wrote 1.0-1.1 GB/s with the disk 70-95% busy, and their footprint grew from 6 to 10 GB with the checkpoints.
-Acknowledgements took 288 ms at p50, and calls were ended by the thousand within seconds. Parts every 2 s did not help. The host stole
-6-9% of the CPU in both runs. 25,000 calls on a quiet host kept the disk 58% busy. Storing fewer than three copies of the caller's audio is the only large saving left.
+It was not enough. Other machines gave these runs, of which the first two were shortly before `72295ad`:
+
+| Calls | CPU stolen | Disk busy | Acknowledgements at p50, ms | Result |
+|---|---|---|---|---|
+| 40,000 | 7% | 86% | 288 | Invalid: 19,897 dropped, 14 `words_lost` |
+| 40,000, with parts every 2 s | 13% | 77% | 82 | Invalid: 25,937 dropped |
+| 40,000 | 10% | 92% | 387 | Invalid: 14,682 dropped, 94 `words_lost` |
+| 35,000 | 18% | 89% | 260 | Invalid: 19,961 dropped, 7 `words_lost` |
+| 30,000 | 0% | 64% | 55 | Valid, at up to 1.0 GB/s |
+| 25,000 | 0.2% | 58% | 54 | Valid |
+
+Every failure had a noisy host and every success a quiet one, so the disk and the stolen time are not told apart, and 40,000 calls on a quiet host are untested.
+In the failures, the journals grew from 6 GB to 10-24 GB. With the most growth, the disk wrote only 0.5-0.7 GB/s at 100% busy, and calls were ended by the thousand.
+The `words_lost` are not traced. Storing fewer than three copies of the caller's audio is the only large saving of bytes left.
