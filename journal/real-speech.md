@@ -82,4 +82,4 @@ reverted. Replaying a logged call through the detector alone showed two causes:
 
 On clean lines, 31 of 189 turns without digits waited 1.9 to 2.9 s, which are the policy's waits for the two low
 scores. A flat score would remove them, but these callers never pause for long inside a sentence, so the benchmark
-could not show its cost in cut-offs. The scores were kept. A real end-of-turn model is the next step.
+could not show its cost in cut-offs. The scores were kept. `real-speech-latency.md` continues from here.
