@@ -7,7 +7,7 @@ const SQUARE_COST_MS: f32 = 300.0;
 /// The cost of missing the latency goal.
 const LATENESS_COST_MS: f32 = 6_500.0;
 /// Multiplies that cost on a noisy line, where noises already delay many replies past the goal.
-const NOISY_LINE_LATENESS_FACTOR: f32 = 4.0;
+const NOISY_LINE_LATENESS_FACTOR: f32 = 2.0;
 /// The cost of a wait of over [`MAX_SHORT_WAIT_MS`], which sounds like a fault.
 const LONG_WAIT_COST_MS: f32 = 15_000.0;
 const MAX_SHORT_WAIT_MS: u32 = 2_220;

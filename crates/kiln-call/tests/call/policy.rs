@@ -197,7 +197,7 @@ fn gap_caps_a_doubtful_wait_only_if_it_may_hide_the_last_words() {
 #[test]
 fn noisy_line_shortens_borderline_waits_but_not_protected_ones() {
     for (transcript, score, expected_ms) in [
-        ("the floor is ruined", 0.3, 620),
+        ("the floor is ruined", 0.34, 620),
         ("it ruined the", 0.97, 4_800),
     ] {
         let clean = Pause {
