@@ -56,3 +56,14 @@ The existing rules already remove nearly all such work: what remains is 1% of th
 remaining slots, and 120% with the confirmations. Serving first clauses first would only turn late replies into stutter, so it was not
 built. `silent-zone-loss` on SIP had a p90 of 2,138 ms in the fault. A p90 of 1 s needs `tts` under two thirds busy, or fewer calls.
 [It was built later](pool-shortage.md), and does trade late replies for pauses.
+
+## The held yes
+
+Holding a yes added a step without words to 0.16 of the turns, and `reasoning` requests rose to 2.36.
+
+| Change | Requests a turn | Kept |
+|---|---|---|
+| The worker plans a wordless next step with the yes. The call uses it only if the input equals the expected one | About 0.12 fewer (counted), and the answer comes 130 ms sooner | Yes |
+| A guess finishes after a low score, unless the confidence is under 0.03 | 0.03 fewer in the storm, for 2% more slot time | Yes |
+| Both, on `peak` in virtual time | 2.36 to 2.20 | |
+| The same for a next step with words | 0.04 fewer | No: a model would have to generate them |

@@ -273,3 +273,34 @@ Real processes, 2,000 native calls on three shared cores, one run a row on seeds
 | Held-out half | 620, 620 | 633, 667 | 5.29, 5.12% |
 
 The mean rises by the longer shortest wait. The held-out half interrupted 5.55% with 360 ms, which decided for 400, so it is not independent.
+
+# Two regressions, and the remaining rows
+
+After the dialogue gained its confirmations, p90 rose to 647-654 ms on `peak` and 727-743 ms in the storm. `measure_turns` reproduced both in virtual
+time (643 and 748 ms), and each late turn was classified from its log.
+
+| Cause | Late turns: `peak`, over 640 ms | Storm, over 670 ms | Change |
+|---|---|---|---|
+| A step after a yes/no question committed whole, and a repeated confirmation has 30 words | 0.6% | 2.0% | It streams. The rule dated from when the agent judged approvals itself |
+| A key that the question offered waited 900 ms | 0.6% | 1.2% | 500 ms, as in a request for consent |
+
+Together with shorter replies they gave 632 and 668 ms. The two were not measured apart.
+
+| `noisy-lines`, one set of three seeds: lateness costs more by | p90 ms | p99 ms | p99 of free speech | Cut-offs |
+|---|---|---|---|---|
+| 4 times, as before | 718 | 2,540 | 4,235 | 0.49%, and 0.58% on other seeds |
+| **2 times** | 732 | 2,286 | 2,779 | 0.41% |
+| 1.3 times | 750 | 2,294 | 2,607 | 0.36% |
+
+## What stands in the way
+
+- **`noisy-lines`, p90 of 700 ms.** At the factor 4, a noise in the wait makes 4.0% of turns late, the pipeline 2.1%, the policy 2.8% and cut-offs 0.6%, and the rest is jitter: 10.8% in all.
+  Each further 0.1 points of cut-offs buys about 0.5 of lateness, so 700 ms needs about 0.7% of cut-offs. A noise lasts 200 ms, as a real "no" can.
+- **`weak-lines`, p99 of 3.5 s.** 1.9% of turns get the protected wait in a turn with a gap, nearly all after a number that lacks a digit. That alone exceeds 1%.
+- **The answer on tool turns** is 2.9 s at the median, where it is a claim after a held yes. The hold takes 2.26 s, the claims system 0.4 s and the result's reply 0.25 s.
+  No design can tell a true result sooner and still let her qualify her yes.
+- **Separate machines.** With 5 ms for each message, `peak` has a p90 of 655 ms and 2.43 `reasoning` requests a turn. `hedge_quantile = 0.88` gives 649 ms for 2.70.
+  A gateway adds two more hops and its packet clock. Subtracting the path's delay from the wait would gain about 10 ms (estimated), for more cut-offs, which have no margin.
+
+A second `asr` stream for the last second of speech, cut so that a partial ends exactly at the pause, would start `reasoning` 52 ms sooner on average (counted).
+It was not built: it works only because the simulated recognizer takes a second of audio at once and needs no context after a word.
