@@ -76,6 +76,8 @@ Seed 9302 had a late generator.
 
 ### What stands in the way
 
+[A later entry](zone-loss-drops.md) revisits the first three.
+
 - **Dead air at p50.** The new leg has audio after 0.7 s, and the interrupted reply is then synthesized again by a pool that has lost a third of its slots.
   A filler starts after 400 ms. An earlier one would meet the figure, but delay the reply itself.
 - **Dead air at p99 is the protected pause.** If the gap takes a turn's last words, the transcript may end in "the" or inside a number, after which the agent must wait 4.1 s.
