@@ -80,6 +80,10 @@ impl PlayoutQueue {
         }
     }
 
+    pub(crate) fn mark_input_overdue(&mut self, now: Timestamp) {
+        self.input_at = Some(now - MAX_INPUT_AGE);
+    }
+
     /// Returns whether the next frame would start audio while caller frames are overdue. After a
     /// pause of a virtual machine or of the network, they arrive later than the timer fires.
     #[inline]

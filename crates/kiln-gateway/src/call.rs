@@ -321,6 +321,12 @@ impl Call {
         result: Result<(), MediaEnd>,
     ) {
         self.send_frames(now, context);
+        if let Media::Rtp(session, _) = &self.media
+            && session.has_waiting_speech()
+            && self.is_open()
+        {
+            (context.driver.client).record_withheld_speech(now, self.handle);
+        }
         let Err(end) = result else {
             return self.advance_requested_end(now, context);
         };

@@ -34,6 +34,13 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
+    /// Records that the caller's speech has arrived, but cannot be sent yet. No audio starts before her next frame.
+    pub fn record_withheld_speech(&mut self, now: Timestamp, handle: CallHandle) {
+        if let Some(call) = self.calls.get_mut(handle.index()) {
+            call.playout.mark_input_overdue(now);
+        }
+    }
+
     /// Holds the call's next agent frames before the fence until [`Self::finish_write`], so that they
     /// cannot overtake a frame whose thread is stalled.
     #[inline]

@@ -158,6 +158,23 @@ fn audio_starts_only_once_overdue_caller_frames_have_arrived_or_timed_out() {
 }
 
 #[test]
+fn audio_starts_only_once_withheld_speech_has_been_sent() {
+    for (is_withheld, expected_count) in [(false, 1), (true, 0)] {
+        let (mut harness, call) = start_call();
+        harness.client.send_frame(harness.now, call, &SILENCE);
+        if is_withheld {
+            harness.client.record_withheld_speech(harness.now, call);
+        }
+        send_reply(&mut harness, 1);
+        harness.advance_ms(30);
+        assert_eq!(count_played_frames(&harness), expected_count);
+        harness.client.send_frame(harness.now, call, &SILENCE);
+        harness.advance_ms(10);
+        assert_eq!(count_played_frames(&harness), 1);
+    }
+}
+
+#[test]
 fn audio_continues_while_caller_frames_are_overdue() {
     let (mut harness, call) = start_call();
     harness.client.send_frame(harness.now, call, &SILENCE);

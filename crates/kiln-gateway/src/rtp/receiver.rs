@@ -192,6 +192,11 @@ impl RtpReceiver {
         Some(())
     }
 
+    #[inline]
+    pub fn has_waiting_speech(&self) -> bool {
+        (self.reorder_buffer.iter_waiting_packets()).any(|packet| has_speech(&packet))
+    }
+
     pub fn handle_info_key(&mut self, now: Timestamp, key: u8, timeline: &mut Timeline) {
         // The packets that wait for a missing one precede the key.
         self.flush_packets(now, timeline);

@@ -96,6 +96,12 @@ impl ReorderBuffer {
         self.ssrc
     }
 
+    /// Iterates over the packets that wait for an earlier one.
+    #[inline]
+    pub fn iter_waiting_packets(&self) -> impl Iterator<Item = RtpPacket<'_>> {
+        (self.buffered.iter()).filter_map(|packet| RtpPacket::parse(&packet.bytes).ok())
+    }
+
     /// Returns whether a packet with `sequence` would continue the current sequence.
     pub fn is_next_sequence(&self, sequence: u16) -> bool {
         usize::from(sequence.wrapping_sub(self.next_sequence))

@@ -176,6 +176,12 @@ impl RtpSession {
         self.receiver.is_source_continuous() && !self.is_on_hold()
     }
 
+    /// Returns whether a packet with speech has arrived, but waits for an earlier one.
+    #[inline]
+    pub fn has_waiting_speech(&self) -> bool {
+        self.receiver.has_waiting_speech()
+    }
+
     /// Returns when the next packet is due, if [`Self::expects_continuous_packets`].
     pub fn get_packet_due_time(&self) -> Option<Timestamp> {
         let due_at = self.receiver.get_audio_due_time()?;
