@@ -341,6 +341,8 @@ with 10 and 15 invalid generators.
 | p90 of `peak` | The way to the caller and back takes 49 ms at p90, against about 12 on one machine, and each of the six hops to workers crosses hosts that lose a seventh of their CPU |
 | The gateways' own gaps | 74% are expired leases, where the log acknowledged nothing for 500 ms. Pauses and unread input are 13% each |
 | p90 in the fault | `tts` was asked for 107-127% of the surviving slots. It is 70% busy without a fault, and up to 83% when the ramp ends |
+| The four drops | Three callers hung up in dead air, two of them during a takeover; no filler reached them. The fourth hung up after a failed transfer. The stalls are not traced |
+| 4,918 calls changed controller without a fault | They moved in waves of 300 to 1,000, probably by the new rule for muted calls. Whether that helps or harms is not measured |
 | `frames_lost` | All four calls were hung up by the agent. Up to five frames were still in the network when the gateway stopped receiving, and the BYE took 0.2 to 1.3 s |
 | `words_lost` | A frozen gateway delivered her first "thanks, goodbye" as the call closed. She had repeated it |
 | `talk_overs` | In both of `peak`'s, the network held her speech for 110 to 230 ms, and the checker knows a packet's departure only to within 60 ms. The others are not traced |
