@@ -200,7 +200,7 @@ and a low reading would refuse calls for good. A setting would leave the default
 steady state, and never exceeds the rated load.
 
 ## Disk space
-`full-disks` seemed impossible to pass, and [was passed later](full-disks.md). Its 500 calls write 6.8 MB/s to each replica and almost none ends within the 70 s, so they need
+`full-disks` seemed impossible to pass, and [was passed later](bugs/full-disks.md). Its 500 calls write 6.8 MB/s to each replica and almost none ends within the 70 s, so they need
 476 MB of the 419 that are free. Without the agent's audio they would need 330 MB, and 285 are usable. Transferring calls early
 to make the space last for another 60 s would save a fifth of them (calculated), and end calls needlessly in every shorter
 outage. `low-disk-space` has the same disks with a working archive, and dropped none of 1,000 calls.

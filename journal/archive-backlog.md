@@ -47,7 +47,7 @@ the extents. A closed call's list of extents is therefore now evicted too. That 
 
 ## Limits
 A restart replays the whole backlog before it serves: 2 s for 800 MB.
-Reading a backlog from a cold disk has not been timed. [Its memory](replay-memory.md) was reduced later.
+Reading a backlog from a cold disk has not been timed. [Its memory](bugs/replay-memory.md) was reduced later.
 
 ## The drain and the remaining growth
 A later full run refused 3.4% of calls, reached 792 MB and stuttered in its drain. These runs had eight cores, one run a row.

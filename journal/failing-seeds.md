@@ -12,7 +12,7 @@ Any change of behaviour changes every seed, so a fix is shown by a test, and not
 | 95017307 | An owner was replaced while its first audio waited 300 ms in the merger | That audio stops the timeout |
 | 95006661 | The caller took the transfer after a cancellation that she had confirmed for a drop | The simulated caller expects it |
 | `--stress-gateways` 7 | The checker missed a logged gap at the end of a call | It applies the rule for gaps within a call |
-| `--stress-gateways` 97000860 | Caused by [the longer wait for a retired source](frames-lost-at-full-size.md): its silence made a gateway report that it heard no carrier | Retired sources count neither there nor as load |
+| `--stress-gateways` 97000860 | Caused by [the longer wait for a retired source](bugs/frames-lost-at-full-size.md): its silence made a gateway report that it heard no carrier | Retired sources count neither there nor as load |
 
 ## Open
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Starved Twilio runs reported `talk_overs` and `stale_audio` ([starvation](starvation.md),
+Starved Twilio runs reported `talk_overs` and `stale_audio` ([starvation](bugs/starvation.md),
 [dead air](gap-dead-air.md)). The guess was that TCP gives unread segments the newest one's timestamp. The
 alternative was a fault in the gateway.
 

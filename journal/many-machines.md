@@ -124,7 +124,7 @@ over `ingest`, 13,608 calls changed controller in 752 ms at p99.
 cluster, with `--delete-audio`. It reported 112,606 `frames_lost`, 4,338 `words_lost` and 14 payouts whose approval
 was not found. The examples name two packs that did not exist at the check, so their calls could be read only up to those
 packs. A repeat on a fresh
-cluster without deletion had no violation. [The benchmark could delete packs that a shard had not read](missing-packs.md).
+cluster without deletion had no violation. [The benchmark could delete packs that a shard had not read](bugs/missing-packs.md).
 
 Two runs of `consent` with 4,000 SIP calls paid 98.3% and 98.7%, and reported six payouts whose amount the caller "had not
 heard", and one lost frame. The network lost 10,000-17,000 agent packets a run. In the three histories that were read, the caller heard

@@ -24,7 +24,7 @@ generator. "Steal" is the time for which the virtual CPUs waited for the host's,
 | 100,000 | Tuned, scale 0.2 | bc8c11b | 11.46, 9.13, 2.57, 6.88 | CPU saturated within 10 s, then the disk; 66,321 dropped |
 
 CPU was the limit: 20,000 calls took half of the machine, and removing the disk did not help. The last run also
-reported violations, which were [reads of unfinished logs](starvation.md).
+reported violations, which were [reads of unfinished logs](bugs/starvation.md).
 
 The cost of a call then fell by over 40%, through [the heap](heap.md), [the workers](worker-wake-ups.md),
 [the controller](controller-cpu.md), [the generator](load-generator.md) and the log.

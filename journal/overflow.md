@@ -80,7 +80,7 @@ All runs were over SIP on two cores of a machine with a load average of 90 or mo
 |---|---|---|
 | `surge-callbacks`, 600 calls, before the room for callers who are not admitted | 62.9% | No callback was offered |
 | With it | 99.94% (1 unsettled of 1,707) | No drop or violation. The load fell to 60% while callbacks waited and a second cluster shared the cores |
-| With it, and a generator that stalled for 10 s | 90.9% | 269 drops, and audio of one call in another. [Two faults of the gateway](former-call-heard-on-its-port.md) fit that |
+| With it, and a generator that stalled for 10 s | 90.9% | 269 drops, and audio of one call in another. [Two faults of the gateway](bugs/former-call-heard-on-its-port.md) fit that |
 | `callback-faults`, 200 calls, 9 gateways, scale 0.7 | 99.3% (3 of 422) | 177 of 177 callbacks served. 5 rings were unexpected, most likely repetitions for a gateway that was only paused or cut off |
 
 The overtaking was not measured again.

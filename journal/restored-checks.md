@@ -23,7 +23,7 @@ Each had been relaxed after a failing run. Tests are in `testing/kiln-check/test
 | An independent run without a payout, which was extended up to threefold with fewer faults | No extension. `overlapping` with seed 860607 then lacked a Twilio payout in 150 s | `check_coverage` |
 | A Twilio stream that a healthy gateway closed in an outage | A violation, unless the call ends there | `close_stream_in_outage` |
 | A missing directory sync, which ext4 hides | A trace of system calls must show it | `test_directory_syncs.py` |
-| 1.4 s of late audio before a client left its controller | 440 ms again, after [a fix](late-audio-left-slowly.md) | `continually_late_audio_moves_the_call_and_mutes_the_old_controller` |
+| 1.4 s of late audio before a client left its controller | 440 ms again, after [a fix](bugs/late-audio-left-slowly.md) | `continually_late_audio_moves_the_call_and_mutes_the_old_controller` |
 | Frames lost at a gateway that was frozen for 3 to 60 s | A violation | The simulation |
 | Five cancelled frames from a frozen gateway, which should hold one | One | `paused_gateway_may_hold_only_one_frame`, `continue_playout_after_pause` |
 | The gateway's apology inside another prompt | It is in the order of the prompts | `start_apology_inside_prompt` |
@@ -45,7 +45,7 @@ Three deleted tests of the CPU limit are back in `kiln-liveness`, for the presen
 
 - Without any rule for loss flags, simulation seed 8810028 with `--stress-gateways` failed. The owner was cut from the
   carrier and flagged those 28 frames as lost, and the copy's gateway died with them. That log is right.
-- Without `starts_after_damaged_word`, 9 of 3,700 seeds failed. That is an [open issue](pause-after-a-hidden-word.md), and the exemption counts it.
+- Without `starts_after_damaged_word`, 9 of 3,700 seeds failed. That is an [open issue](bugs/pause-after-a-hidden-word.md), and the exemption counts it.
 - Seed 8800515 had a late "don't" in "no wait don't pay that". The caller then heard that nothing was paid, which is
   what the caller meant, so that now counts as an answer.
 - Failing a run for any miss of 98% paid would fail one of 6 approvals if one caller hangs up in the hold. The report

@@ -1,4 +1,4 @@
-//! Compares an utterance with the caller's earlier speech. `journal/bystander-approved.md` has the error rates.
+//! Compares an utterance with the caller's earlier speech. `journal/bugs/bystander-approved.md` has the error rates.
 
 use std::collections::VecDeque;
 

@@ -1,6 +1,6 @@
 # An ended call was heard in the next call on its port
 
-**Found by** an independent test by a model, after a [run with a stalled generator](overflow.md) had one call's audio in another.
+**Found by** an independent test by a model, after a [run with a stalled generator](../overflow.md) had one call's audio in another.
 
 **Cause.** A port is reused after 2 s without a packet. A carrier that stalls or misses the BYE sends later than that, and the next call followed its stream as one
 behind NAT. With a port for each call at the carrier, and a second call that had yet to send, 29 of 29 packets were logged in that call, and 35 of its packets went to the first caller.

@@ -34,7 +34,7 @@ the run invalid.
 | Setup | Result | Cause |
 |---|---|---|
 | SIP, 3,200 calls, generator 3 s late | 61 `words_lost`, 238 `talk_overs` | The gateway filled a sender's stall with silence, which split words. None in a repeat after d588ef0 |
-| Twilio, 3,200 calls, generator 4 s late | 116 `stale_audio`, 49 `talk_overs` | [The measurement](late-generator.md), as far as it was reproduced: TCP merges unread segments and keeps the last one's timestamp. The run is invalid |
+| Twilio, 3,200 calls, generator 4 s late | 116 `stale_audio`, 49 `talk_overs` | [The measurement](../late-generator.md), as far as it was reproduced: TCP merges unread segments and keeps the last one's timestamp. The run is invalid |
 | Twilio, 1,100 calls, all nodes on one core, generator on time | None | |
 | Ingest, 1,700 calls, the same | None | |
 | SIP, 1,200 calls, the same | 133,811 `frames_lost` in a valid run | Slow gateways were taken for failed ones, and adopted each other's calls 1,493 times. Each history that was read had a logged gap |
