@@ -87,6 +87,8 @@ class Cluster:
         self.proxies: list[tuple[BaseProcess, Connection]] = []
         self.rules: list[Rule] = []
         self.delays: list[Delay] = []
+        self.byte_rates: dict[str, float] = {}
+        self.capacity = capacity
         self.carrier_partition_flags = PROCESS_CONTEXT.RawArray(ctypes.c_bool, len(ZONES))
         self.proxy_lock = threading.Lock()
         self.errors: list[str] = []
@@ -244,7 +246,7 @@ class Cluster:
     def update_proxies(self, reset_nodes: frozenset[str] = frozenset()) -> None:
         with self.proxy_lock:
             for _, pipe in self.proxies:
-                pipe.send((list(self.rules), list(self.delays), reset_nodes))
+                pipe.send((list(self.rules), list(self.delays), dict(self.byte_rates), reset_nodes))
 
     def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         command = [self.binary, *arguments, "--config", self.config_path]

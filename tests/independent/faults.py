@@ -2,9 +2,12 @@
 
 import contextlib
 import itertools
+import os
 import random
 import shutil
 import signal
+import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -23,12 +26,18 @@ DISK_ACTIONS = ("wipe_disk", "rollback_disk", "corrupt_disk")
 MAX_SYNC_STALL_S = 0.3
 # In each delayed direction. They span the fence's 80 ms, and stay below the gateway timeout.
 LINK_DELAYS_US = (20_000, 35_000, 60_000, 100_000, 150_000, 150_000, 300_000)
+# A throttled replica receives a share in this range of what the rated calls' frames need.
+THROTTLED_SHARE_RANGE = (0.5, 0.8)
+CALL_BYTES_PER_S = 12_000
+# A starved node shares one core with a busy loop. These give it between 3% and 1.5% of that.
+STARVED_NICE_RANGE = (16, 19)
 
 
 @dataclass(frozen=True)
 class FaultMix:
-    # Pairs of action and target: a role (one node), "every ROLE", "zone", "cluster", "archive",
-    # "workers" (those of one zone) or "all" (the cluster, the claims server and the archive).
+    # Pairs of action and target: a role (one node), "every ROLE", "most ROLE" (all but one),
+    # "zone", "cluster", "archive", "workers" (those of one zone) or "all" (the cluster, the claims
+    # server and the archive).
     faults: list[tuple[str, str]]
     duration_range_s: tuple[float, float]
     concurrency: int
@@ -71,6 +80,10 @@ PARTIAL = [("partition_carrier", "gateway"), ("partition_claims", "tool"), ("del
 PROLONGED = [(action, "gateway") for action in ("partition", "block_outbound", "block_inbound")]
 PROLONGED += [("partition", "zone"), ("pause", "every log"), ("kill", "every controller")]
 PROLONGED += [("unmount", "archive"), ("pause", "claims-server")]
+SHORTAGES = [("throttle", "every log"), ("pause", "most tts")]
+STARVATION = [("starve", target) for role in MEMBERS for target in (role, f"every {role}")]
+DISPATCH = [(action, "gateway") for action in ("kill", "pause", "partition", "drain")]
+DISPATCH += [("kill", "zone"), ("kill", "controller"), ("unmount", "archive")]
 MIXES = {
     "none": FaultMix([], (0, 0), 0),
     "basic": FaultMix(BASIC, (0.5, 2.5), 1),
@@ -87,6 +100,9 @@ MIXES = {
     "delays": FaultMix(DELAYS, (6, 20), 2),
     "partial": FaultMix(PARTIAL, (1, 25), 1),
     "degraded": FaultMix(DEGRADED, (1, 14), 2),
+    "shortages": FaultMix(SHORTAGES, (20, 30), 1),
+    "starvation": FaultMix(STARVATION, (4, 12), 1),
+    "dispatch": FaultMix(DISPATCH, (3, 20), 1),
 }
 
 
@@ -143,7 +159,9 @@ class FaultInjector:
         if target in ("zone", "cluster"):
             zones = [rng.choice(ZONES)] if target == "zone" else ZONES
             return [node for node in self.cluster.get_nodes(*MEMBERS, *FLEET) if node.zone in zones]
-        nodes = self.cluster.get_nodes(target.removeprefix("every "))
+        nodes = self.cluster.get_nodes(target.split()[-1])
+        if target.startswith("most "):
+            return sorted(rng.sample(nodes, len(nodes) - 1), key=nodes.index)
         return nodes if target.startswith("every ") else [rng.choice(nodes)]
 
     def run_fault(self, action: str, target: str, rng: random.Random) -> None:
@@ -156,6 +174,10 @@ class FaultInjector:
             start_us = read_clock_us()
             if action == "pause":
                 stack.enter_context(self.pause_nodes(nodes))
+            elif action == "starve":
+                stack.enter_context(self.starve_nodes(nodes, rng))
+            elif action == "throttle":
+                stack.enter_context(self.throttle_links(names, rng))
             elif action == "partition_carrier":
                 stack.enter_context(self.partition_carrier(nodes[0]))
             elif action == "unmount":
@@ -200,6 +222,36 @@ class FaultInjector:
         yield
         for node in nodes:
             self.cluster.processes[node].send_signal(signal.SIGCONT)
+
+    def schedule_threads(self, nodes: list[Node], cores: set[int], nice: int) -> None:
+        for node in nodes:
+            for path in Path(f"/proc/{self.cluster.processes[node].pid}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(path.name), cores)
+                    os.setpriority(os.PRIO_PROCESS, int(path.name), nice)
+
+    @contextlib.contextmanager
+    def starve_nodes(self, nodes: list[Node], rng: random.Random) -> Iterator[None]:
+        """Restoring the nodes' priority needs CAP_SYS_NICE."""
+        cores = os.sched_getaffinity(0)
+        core = rng.choice(sorted(cores))
+        with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as busy_loop:
+            try:
+                os.sched_setaffinity(busy_loop.pid, {core})
+                self.schedule_threads(nodes, {core}, rng.randint(*STARVED_NICE_RANGE))
+                yield
+            finally:
+                busy_loop.kill()
+        self.schedule_threads(nodes, cores, os.getpriority(os.PRIO_PROCESS, 0))
+
+    @contextlib.contextmanager
+    def throttle_links(self, names: tuple[str, ...], rng: random.Random) -> Iterator[None]:
+        rate = rng.uniform(*THROTTLED_SHARE_RANGE) * self.cluster.capacity * CALL_BYTES_PER_S
+        self.cluster.byte_rates.update(dict.fromkeys(names, rate))
+        self.cluster.update_proxies()
+        yield
+        self.cluster.byte_rates.clear()
+        self.cluster.update_proxies()
 
     @contextlib.contextmanager
     def stop_nodes(self, action: str, nodes: list[Node], rng: random.Random) -> Iterator[None]:

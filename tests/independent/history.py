@@ -122,6 +122,7 @@ class Call:
     acknowledged_count: int = 0
     resume_count: int = 0
     rewind_count: int = 0
+    has_shed_notice: bool = False
     # The kind of each invalid Resume, and whether a controller accepted it.
     invalid_resumes: list[tuple[str, bool]] = field(default_factory=list)
     # Twilio and SIP only.
@@ -226,7 +227,7 @@ class History:
 
     def list_failures(self) -> list[Fault]:
         """Return the faults that can exempt a violation. Slow links and resets cannot."""
-        return [fault for fault in self.faults if not fault.delay_us and fault.action != "reset"]
+        return [f for f in self.faults if not f.delay_us and f.action not in ("reset", "throttle")]
 
     def has_fault(self, name_prefix: str, start_us: int, end_us: int) -> bool:
         return any(

@@ -318,6 +318,7 @@ class IngestLine:
                 self.raise_epoch((control.fence.term, control.fence.attempt))
             case "end_call":
                 self.close_reason = control.end_call.reason
+                self.call.has_shed_notice |= control.end_call.is_shed
                 self.call.outcome = self.call.outcome or "ended"
             case "released" if control.released.is_closed:
                 self.is_finished = True

@@ -117,14 +117,17 @@ class CallerGroup:
             asyncio.TaskGroup() as group,
         ):
             tasks = [group.create_task(self.clock.record_iterations())]
-            client_name = f"independent-{self.plans[0].index}"
+            client_name = f"independent-{self.sip_endpoint.address[0]}"
             for connection in self.connections:
                 tasks.append(group.create_task(connection.send_batches()))
                 tasks.append(group.create_task(connection.receive_batches(client_name, tls)))
-            await asyncio.gather(*(self.run_caller(plan, session) for plan in self.plans))
+            await self.place_calls(session)
             for task in tasks:
                 task.cancel()
         await api_server.cleanup()
+
+    async def place_calls(self, session: aiohttp.ClientSession) -> None:
+        await asyncio.gather(*(self.run_caller(plan, session) for plan in self.plans))
 
     def create_line(
         self, plan: CallerPlan, caller: Caller, session: aiohttp.ClientSession, rng: random.Random

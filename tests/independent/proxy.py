@@ -52,7 +52,8 @@ class Route(NamedTuple):
 class Proxy:
     """Relays `routes`.
 
-    Each message on `pipe` has the blocking rules, the delays and the nodes to disconnect.
+    Each message on `pipe` has the blocking rules, the delays, the bytes per second that each
+    throttled node may receive, and the nodes to disconnect.
     With `tls_directory`, the proxy terminates TLS on both sides to read the Hello.
     """
 
@@ -63,6 +64,9 @@ class Proxy:
         self.client_tls = create_context(tls_directory)
         self.rules: list[Rule] = []
         self.delays: list[Delay] = []
+        self.byte_rates: dict[str, float] = {}
+        # When each throttled node's link has sent its queue, in the event loop's time.
+        self.idle_times_s: dict[str, float] = {}
         self.rules_changed = asyncio.Event()
         self.writers: dict[asyncio.StreamWriter, set[str]] = {}
 
@@ -80,7 +84,7 @@ class Proxy:
         await servers[0].serve_forever()
 
     def update_rules(self) -> None:
-        self.rules, self.delays, reset_nodes = self.pipe.recv()
+        self.rules, self.delays, self.byte_rates, reset_nodes = self.pipe.recv()
         for writer, nodes in self.writers.items():
             if nodes & reset_nodes:
                 writer.transport.abort()
@@ -90,6 +94,15 @@ class Proxy:
     def get_delay_s(self, source: str, destination: str) -> float:
         matches = (delay for rule, delay in self.delays if matches_rule(rule, source, destination))
         return max(matches, default=0)
+
+    def reserve_bandwidth(self, destination: str, byte_count: int) -> float:
+        """Return the seconds until a throttled `destination` has received `byte_count` bytes."""
+        if destination not in self.byte_rates:
+            return 0
+        now_s = asyncio.get_running_loop().time()
+        start_s = max(now_s, self.idle_times_s.get(destination, 0))
+        self.idle_times_s[destination] = start_s + byte_count / self.byte_rates[destination]
+        return self.idle_times_s[destination] - now_s
 
     async def relay_connection(
         self, route: Route, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -129,6 +142,7 @@ class Proxy:
             if not data or writer.is_closing():
                 break
             delay_s = self.get_delay_s(source, destination)
+            delay_s += self.reserve_bandwidth(destination, len(data))
             if delay_s or (last_write and not last_write.done()):
                 due_s = asyncio.get_running_loop().time() + delay_s
                 last_write = asyncio.create_task(write_delayed(last_write, due_s, writer, data))

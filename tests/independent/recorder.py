@@ -142,6 +142,48 @@ def export_call(cluster: Cluster, call: Call) -> None:
             call.late_audio.add(audio)
 
 
+def read_history(
+    cluster: Cluster, scenario: Scenario, calls: list[Call], faults: list[Fault]
+) -> History:
+    """Wait until the cluster has closed every call, and read back what it has stored."""
+    rating = cluster.capacity // len(ZONES)
+    if not wait_until(cluster.is_ready, 30):
+        status = cluster.run_command("cluster", "status").stdout
+        cluster.errors.append(f"the cluster is not ready 30 s after the last fault:\n{status}")
+    wait_until(
+        lambda: all(row["state"] != "live" for row in cluster.run_list_command("calls")),
+        SETTLE_TIMEOUT_S,
+        interval_s=0.5,
+    )
+    with ThreadPoolExecutor(4) as executor:
+        admitted_calls = [call for call in calls if call.call_id]
+        list(executor.map(lambda call: export_call(cluster, call), admitted_calls))
+    listed_calls = cluster.run_list_command("calls")
+    background_ids = {
+        row["id"] for row in listed_calls if not row["caller"].startswith(CALLER_NUMBER_PREFIX)
+    }
+    ledger = cluster.read_ledger()
+    parked_actions = cluster.run_list_command("actions")
+    history = History(
+        admission_limit=len(ZONES) * (rating + math.ceil(rating * 0.005)),
+        caller_count=scenario.caller_count,
+        expects_faults=scenario.fault_mix != "none",
+        expects_refusals=scenario.background_call_count == 0,
+        calls=calls,
+        faults=faults,
+        ledger=[entry for entry in ledger if entry["request"]["call_id"] not in background_ids],
+        listed_calls=listed_calls,
+        parked_actions=parked_actions,
+        operator_ledger=[],
+        node_output="".join(path.read_text() for path in cluster.directory.glob("output/*.log")),
+        cluster_errors=cluster.errors,
+        accepted_credentials=cluster.probe_credentials(),
+    )
+    resolve_parked_actions(cluster, history)
+    history.operator_ledger = cluster.read_ledger()[len(ledger) :]
+    return history
+
+
 def record_history(binary: Path, directory: Path, scenario: Scenario) -> History:
     cluster = Cluster(
         binary,
@@ -152,44 +194,8 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
         scenario.has_tls,
         MIXES[scenario.fault_mix].has_power_loss(),
     )
-    rating = scenario.get_capacity() // len(ZONES)
     try:
         cluster.start_processes()
-        calls, faults = run_load(cluster, scenario)
-        if not wait_until(cluster.is_ready, 30):
-            status = cluster.run_command("cluster", "status").stdout
-            cluster.errors.append(f"the cluster is not ready 30 s after the last fault:\n{status}")
-        wait_until(
-            lambda: all(row["state"] != "live" for row in cluster.run_list_command("calls")),
-            SETTLE_TIMEOUT_S,
-            interval_s=0.5,
-        )
-        with ThreadPoolExecutor(4) as executor:
-            admitted_calls = [call for call in calls if call.call_id]
-            list(executor.map(lambda call: export_call(cluster, call), admitted_calls))
-        listed_calls = cluster.run_list_command("calls")
-        background_ids = {
-            row["id"] for row in listed_calls if not row["caller"].startswith(CALLER_NUMBER_PREFIX)
-        }
-        ledger = cluster.read_ledger()
-        parked_actions = cluster.run_list_command("actions")
-        history = History(
-            admission_limit=len(ZONES) * (rating + math.ceil(rating * 0.005)),
-            caller_count=scenario.caller_count,
-            expects_faults=scenario.fault_mix != "none",
-            expects_refusals=scenario.background_call_count == 0,
-            calls=calls,
-            faults=faults,
-            ledger=[entry for entry in ledger if entry["request"]["call_id"] not in background_ids],
-            listed_calls=listed_calls,
-            parked_actions=parked_actions,
-            operator_ledger=[],
-            node_output="".join(path.read_text() for path in directory.glob("output/*.log")),
-            cluster_errors=cluster.errors,
-            accepted_credentials=cluster.probe_credentials(),
-        )
-        resolve_parked_actions(cluster, history)
-        history.operator_ledger = cluster.read_ledger()[len(ledger) :]
-        return history
+        return read_history(cluster, scenario, *run_load(cluster, scenario))
     finally:
         cluster.stop_processes()

@@ -16,6 +16,7 @@ from line_faults import FrameFilter, ReorderingLink
 from sip_dialog import Dialog, Message, SipEndpoint, extract_match
 from sip_hold import run_holds
 
+CALL_ID_HEADER = "x-kiln-call-id"
 INVITE_TIMEOUT_S = 2
 # A gateway sends RTCP about every 5 s.
 MEDIA_TIMEOUT_US = 18_000_000
@@ -98,18 +99,23 @@ class SipLine:
         return "\r\n".join([*lines, "a=ptime:20", ""])
 
     async def open_call(self) -> None:
-        number, trace = self.call.caller_number, self.call.sip_trace
         statuses = set()
         for address in self.rng.sample(list(self.gateways), len(self.gateways)):
-            self.rtp_socket, self.rtcp_socket = bind_media_sockets(self.endpoint.address[0])
-            self.dialog = Dialog(
-                self.endpoint, address, number, self.build_sdp, trace, self.handle_message
-            )
-            statuses.add(await self.dialog.send_invite(INVITE_TIMEOUT_S))
-            if self.call.call_id:
+            self.create_dialog(address)
+            statuses.add(status := await self.dialog.send_invite(INVITE_TIMEOUT_S))
+            if status == 200:
                 return
             self.close_sockets()
-        self.call.outcome = "refused" if statuses == {503} else "open_failed"
+            if status == 302:
+                break
+        self.call.outcome = "refused" if statuses <= {302, 503} else "open_failed"
+
+    def create_dialog(self, gateway: Address) -> None:
+        number, trace = self.call.caller_number, self.call.sip_trace
+        self.rtp_socket, self.rtcp_socket = bind_media_sockets(self.endpoint.address[0])
+        self.dialog = Dialog(
+            self.endpoint, gateway, number, self.build_sdp, trace, self.handle_message
+        )
 
     def close_sockets(self) -> None:
         for media_socket in (self.rtp_socket, self.rtcp_socket):
@@ -122,7 +128,7 @@ class SipLine:
 
     def handle_message(self, message: Message) -> None:
         if message.get_status():
-            self.call.call_id = message.headers["x-kiln-call-id"]
+            self.call.call_id = message.headers.get(CALL_ID_HEADER, "")
         if message.get_method() == "BYE":
             self.call.outcome = self.call.outcome or "ended"
         elif message.get_method() == "INVITE":

@@ -125,6 +125,8 @@ class Dialog:
             "allow": "INVITE, ACK, CANCEL, BYE, OPTIONS, UPDATE",
         }
         self.remote_sequence = -1
+        # The Contact of a 302.
+        self.redirect_target = ""
         self.is_ringing = False
         self.is_confirmed = False
         self.is_ended = False
@@ -199,6 +201,8 @@ class Dialog:
             status.set_result(response.get_status())
         if response.get_method() != "INVITE":
             return
+        if response.get_status() == 302:
+            self.redirect_target = response.headers["contact"]
         if response.get_status() != 200:
             ack = self.build_request("ACK", response.get_sequence())
             ack.headers.update(via=response.headers["via"], to=response.headers["to"])

@@ -10,6 +10,7 @@ from aiohttp import web
 ACCOUNT_SID = "AC1"
 AUTH_TOKEN = "0123456789abcdef0123456789abcdef"
 API_PORT = 7400
+CALLS_PATH = f"/2010-04-01/Accounts/{ACCOUNT_SID}/Calls"
 
 
 def sign_request(url: str, form: dict[str, str]) -> dict[str, str]:
@@ -27,10 +28,12 @@ class TwilioApi:
         # The TwiML documents that are to replace each call's current one.
         self.redirects: dict[str, asyncio.Queue[str]] = {}
 
+    def list_routes(self) -> list[web.RouteDef]:
+        return [web.post(f"{CALLS_PATH}/{{call_sid}}.json", self.handle_redirect)]
+
     async def start_server(self) -> web.AppRunner:
         application = web.Application()
-        path = f"/2010-04-01/Accounts/{ACCOUNT_SID}/Calls/{{call_sid}}.json"
-        application.router.add_post(path, self.handle_redirect)
+        application.add_routes(self.list_routes())
         runner = web.AppRunner(application, shutdown_timeout=0.1)
         await runner.setup()
         await web.TCPSite(runner, self.host, API_PORT).start()

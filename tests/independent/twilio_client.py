@@ -45,6 +45,8 @@ class TwilioLine:
     def __post_init__(self) -> None:
         self.call = self.caller.call
         self.call_sid = self.api.create_call_sid()
+        # The fields of the next webhook.
+        self.form = {"From": self.call.caller_number, "CallSid": self.call_sid}
         self.twiml = ElementTree.Element("Response")
         self.socket: aiohttp.ClientWebSocketResponse | None = None
         self.gateway_host = ""
@@ -75,10 +77,9 @@ class TwilioLine:
             if is_partitioned(addresses[0].partition(":")[0]):
                 continue
             url = urlsplit(urljoin("http://balancer", path))._replace(netloc=addresses[0]).geturl()
-            form = {"From": self.call.caller_number, "CallSid": self.call_sid}
-            headers = sign_request(url, form)
+            headers = sign_request(url, self.form)
             with contextlib.suppress(aiohttp.ClientError):
-                async with self.session.post(url, data=form, headers=headers) as response:
+                async with self.session.post(url, data=self.form, headers=headers) as response:
                     if response.status == 200:
                         self.twiml = ElementTree.fromstring(await response.text())
                     return response.status == 200
@@ -145,13 +146,7 @@ class TwilioLine:
         closed_us = read_clock_us()
         while True:
             if self.socket is not None:
-                sender = asyncio.create_task(self.send_media(self.socket))
-                try:
-                    await self.receive_media(self.socket)
-                finally:
-                    sender.cancel()
-                await self.socket.close()
-                self.socket = None
+                await self.run_stream()
                 closed_us = read_clock_us()
             if self.call.outcome:
                 return
@@ -163,6 +158,17 @@ class TwilioLine:
                 self.call.ended_us = closed_us
             else:
                 await self.connect_stream()
+
+    async def run_stream(self) -> None:
+        if self.socket is None:
+            return
+        sender = asyncio.create_task(self.send_media(self.socket))
+        try:
+            await self.receive_media(self.socket)
+        finally:
+            sender.cancel()
+        await self.socket.close()
+        self.socket = None
 
     async def send_media(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         timestamp_ms = 0
