@@ -1,4 +1,4 @@
-"""A taxi firm's booking line. See docs/python.md."""
+"""A taxi firm's booking line. See docs/agents.md#python."""
 
 from pathlib import Path
 

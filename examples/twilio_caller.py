@@ -2,7 +2,7 @@
 
 Usage: python examples/twilio_caller.py http://HOST:PORT   (a gateway's Twilio address)
 
-Needs `pip install websockets`. See docs/telephony.md and docs/scripted-audio.md.
+Needs `pip install websockets`. See docs/protocols.md.
 """
 
 import asyncio

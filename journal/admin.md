@@ -28,3 +28,34 @@ The timeline, the payout evidence and the OpenTelemetry spans are derived from l
 
 ## Under load
 With 10,000 live calls (recorded in `62d6918`, and not repeated since), the slowest command or page took 0.58 s in one run and 0.36 s in another. Whether browsing slows the calls is not established: both runs, and a third with the console running but unused, were invalid because the shared machine was overloaded (generator 32-150 ms late at p99). Frame acknowledgement p50 was 451 and 175 ms with browsing, and 235 ms without.
+
+## Response times
+
+Release 0.1.0's worst of five, in seconds, on eight busy cores of an AMD EPYC VM; the index is built once. The archived calls are synthetic 8 s calls on a memory file system, with the index on disk. The script needs Chromium and `playwright`.
+
+```sh
+cargo build --release -p kiln -p kiln-admin --bins --examples
+python benches/time_admin.py --calls 1000000 --archive-parent /dev/shm
+```
+
+| Operation | 100 archived | 1,000,000 archived |
+|---|---|---|
+| `calls list`, slowest filter | 0.04 | 0.25 |
+| `calls show`, `calls export` | 0.01 | 0.02 |
+| `actions list` | 0.02 | 0.23 |
+| Slowest console page | 0.36 | 0.64 |
+| Building the index from nothing | 0.03 | 75 |
+
+`python benches/time_admin.py --calls 30 --long-calls` times calls of 45 minutes, here shortly before `72295ad` on four busy cores:
+
+| Operation | Live | Archived |
+|---|---|---|
+| `cluster status`, `calls list`, `actions list` | 0.03 | 0.07 |
+| `calls show` | 0.11 | 0.24 |
+| `calls export` | 0.76 | 1.01 |
+| `calls erase` | | 0.59 |
+| The console's page of a call | 2.06 | 1.77 |
+
+Without the index, on 1,000,000 calls in an S3 stand-in that delays each request by 15 ms, `actions list` takes 5.1 s and listing the last hour 1.2 s. Erasing one call from 20 minutes of full load takes 6.4 s there. Those calls have no agent audio. `kiln-admin`'s `archive_benchmark` example measures this.
+
+The effect of browsing on live calls is unmeasured. Listing them costs the replicas time, so the console reuses a listing for 1 s for each 10,000 calls.

@@ -57,3 +57,11 @@ It also misses 12 of the old agent's requests in unusual words, such as "I've ha
 
 "Yes", a pause of 700 ms and "at my mother's house" opens the claim. Until she continues, that equals a plain yes. A hold of 3 s before `open_claim` would catch it,
 but would put "paid" past 57 s and park the claim of every caller who says "yes, bye". The payout's own confirmation and hold still stop the money.
+
+## The interpreter's figures, as published in `a62977cb` and `b3618cb0`
+
+On 40 model-labelled turns, most in uncommon words, the grammar serves 19. With SmolLM2-1.7B-Instruct, which took 4 s a turn on two busy cores, 26 are served,
+and 2 of the 11 details get a needless answer. The prompt was revised once after a run of that set, and no larger model has been tried.
+
+A step takes a mean of 55 µs, or 62 µs after its core's caches are evicted (p99 310 µs), with its state of 0.9 KB decoded and encoded.
+`cargo run --release -p kiln-claims --example measure_step` measures that on calls like the benchmark's; these figures are from a build without LTO, on one core of a busy AMD EPYC machine.

@@ -32,3 +32,11 @@ The right-hand column is one binary throughout: the disk itself lost half its th
 - We expected recycled segments to beat fresh `fallocate`d ones. In one run, fresh ones did as well (p50 2.7 ms, p99 8 ms). This ext4 has no journal, so converting an extent is cheap. Recycling stays for file systems with one, where it is unmeasured.
 - The first version read blobs by location on a second thread (1c692ac). Replicas keep their unarchived tail in memory, so it was removed.
 - Appends first failed at the quota. Deleting a segment needs a synced checkpoint, so a full journal could never empty. The caller now checks the limit, which also leaves 512 MiB of the file system free.
+
+## Measuring a disk
+
+```sh
+cargo build --release -p kiln-store -p kiln-archive --examples
+target/release/examples/archive_load --duration-s 4 &
+target/release/examples/journal_load --duration-s 4
+```

@@ -7,7 +7,7 @@ and were not repeated. [Performance](../docs/performance.md) has the current fig
 
 32 cores, which also run the load generator and the checker, and one disk with real syncs. For `sip` and `twilio` the
 platform has eight of the cores. The nodes of a loopback cluster connect by Unix sockets, and simulated workers
-[merge some messages](../docs/simulated-models.md). Each run warms up for 30 s and measures 45 s, or 30 s with a carrier.
+[merge some messages](../docs/models.md#simulated-models). Each run warms up for 30 s and measures 45 s, or 30 s with a carrier.
 
 ```sh
 kiln bench --workload peak --duration-scale 0.5 --calls CALLS --transport TRANSPORT
@@ -23,7 +23,7 @@ At `c4d738e`, with `--duration-scale 0.85`, eight cores admitted 6,690 of 10,000
 Twilio calls at 662 ms with **17% stutter**.
 
 **The table's runs, of the earlier code, miss the limits of 0.1% refused calls and 2% unpaid approvals**, with 2.4-5.7% unpaid. Every caller hangs
-up when a run ends, which [parks the latest approvals](../docs/actions.md#what-releases-the-action), and these runs are short.
+up when a run ends, which [parks the latest approvals](../docs/architecture.md#consent), and these runs are short.
 
 ## Other workloads at 4,000 calls
 
@@ -47,7 +47,7 @@ kiln bench --workload WORKLOAD --calls 4000 --seed SEED
 
 4,000 SIP calls and their generator saturate eight cores, so about half of those runs were invalid. The valid ones had a p90 of
 640 ms in `peak`, 644 ms in `kitchen`, 726 ms in `noisy-lines` and 1,075 ms in `weak-lines`, and **up to 6.4% stutter** (`burst`).
-The [turn policy](../docs/turns.md)'s long waits at doubtful pauses set p99.
+The [turn policy](../docs/architecture.md#a-turn)'s long waits at doubtful pauses set p99.
 
 ## Faults
 
@@ -77,7 +77,7 @@ These are one to four runs each of development builds between `126a317` and `3b4
 | `starved-controllers` | 2,000 | **About 210 admitted; 0%, 5.3% and 12% stutter** in three runs |
 | `full-disks`; `low-disk-space`; `survivor-crash` | 500; 1,000; 1,000 | In the first, recordings lack the agent's audio while the disks are full |
 
-When capacity falls to a quarter for 40 s, calls are [shed](../docs/scheduling.md#shedding). These are single SIP runs on four shared cores, without a violation.
+When capacity falls to a quarter for 40 s, calls are [shed](../docs/overflow.md#shedding). These are single SIP runs on four shared cores, without a violation.
 
 | Workload, calls | Continue, of those that fit | Their p90 from 10 s on | Shed | Dropped | Calls 30 s after the recovery |
 |---|---|---|---|---|---|
@@ -98,5 +98,5 @@ A killed controller is noticed at once. A paused, partitioned or slow one takes 
 | One zone's workers capped at 5 Mbit/s | p90 692 ms |
 | 20% loss at one controller | 1.5-2.0% stutter |
 
-The [independent check](../docs/guarantees.md#independent-check) simulates power loss. Real machine faults were
+The [independent check](../tests/independent/README.md) simulates power loss. Real machine faults were
 [last tested](power-loss.md#real-machines) before the present storage format.

@@ -4,7 +4,7 @@
 
 A call had one leg, and a new leg fenced the old one. So every wrong suspicion of a gateway lost its frames,
 and [leg claims](leg-claims.md) grew a rule for each way to be wrong. The simulator ran a substitute for the
-gateway, which had none of the real one's faults. [Failover](../docs/failover.md) describes the replacement.
+gateway, which had none of the real one's faults. [Failover](../docs/architecture.md#gateway-failover) describes the replacement.
 
 ## Simpler rules that fail
 

@@ -38,7 +38,7 @@ On a cluster of 2,000 calls, the second hedge and a quantile of 0.7 took the sto
 up to two hedges for every request and the earlier dialogue, and was 695 ms with that dialogue and the first cut of this rule. The confirmations
 raised `tts` from 74 to 84% busy there.
 
-So guesses stayed as they were. `docs/scheduling.md` has the measured curve. Hedges for each turn fell from 1.10 to 0.28 for `reasoning`,
+So guesses stayed as they were. The last section has the measured curve. Hedges for each turn fell from 1.10 to 0.28 for `reasoning`,
 0.30 to 0.20 for `tts` and 0.30 to 0.07 for `turn_detector`, before the second hedge. The dialogue's confirmations, which have few pauses,
 then lowered the other `reasoning` requests from 2.0 to 1.8. Without them the goal would be missed by about 0.1 to 0.2.
 
@@ -67,3 +67,20 @@ Holding a yes added a step without words to 0.16 of the turns, and `reasoning` r
 | A guess finishes after a low score, unless the confidence is under 0.03 | 0.03 fewer in the storm, for 2% more slot time | Yes |
 | Both, on `peak` in virtual time | 2.36 to 2.20 | |
 | The same for a next step with words | 0.04 fewer | No: a model would have to generate them |
+
+## Requests for each turn, as published in `ad5ab7df`
+
+On `peak`, in virtual time:
+
+| Stage | Requests a turn | Duplicates among them | Slot ms | Busy |
+|---|---|---|---|---|
+| `reasoning` | 2.20 | 0.43 | 426 | 56% |
+| `tts` | 2.09 | 0.19 | 1,809 | 71% |
+
+The words that callers hear alone keep `tts` 58% busy, so a zone's loss leaves it short.
+
+![p90 latency against the requests and slot time of reasoning, for several values of hedge_quantile](../docs/images/model-requests.svg)
+
+Each point is one run of `kiln bench --workload peak --calls 2000 --set controller.scheduler.hedge_quantile=Q` on three shared cores, so p90 varies
+by about 10 ms. The runs other than 0.65 and the default used `--duration-scale 0.7`. They predate the present dialogue. Only the default's has the second hedge, and that of 0.85 admitted fewer calls. `speculation = "off"` gives 2.30 requests and 750 ms,
+because late starts need more hedges. `benches/plot_model_requests.py` draws the plot from `benches/model-requests.csv`.

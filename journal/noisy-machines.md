@@ -22,7 +22,7 @@ and Twilio's marks would have confirmed audio that the caller had yet to hear. S
 ## The verdict
 
 An [earlier exemption](restored-checks.md) for late audio was removed, because it took the log's word that the audio had passed the fence.
-A gateway that buffered audio after its fence would have passed. The new rules need evidence from the wire or the kernel. [The checker's page](../docs/history-checker.md#a-network-between-carrier-and-gateway) states them.
+A gateway that buffered audio after its fence would have passed. The new rules need evidence from the wire or the kernel. [The checker's page](../testing/kiln-check/src/call/transit.rs) states them.
 
 | Finding | Explanation | Evidence that it is right |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Real speech within 700 ms
 
 With real models, p90 was 2.8 to 5 s. Of the slow turns, 57% waited after a misheard number and 29% after a finished sentence with a low score.
-All figures here are from the tuning corpus, on six cores of a machine with a load average of 40 to 120. `docs/real-models.md` has the held-out ones.
+All figures here are from the tuning corpus, on six cores of a machine with a load average of 40 to 120. `docs/performance.md` has the held-out ones.
 
 ## The benchmark came first
 

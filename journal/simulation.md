@@ -74,3 +74,54 @@ positions directly. A rule for outstanding moves was reverted, because it mispla
 
 The stress seeds also found two wrong payouts: "I would like to settle the claim" approved an offer, and a claim
 was paid on the wrong policy. Both are fixed.
+
+## Coverage at `053486f1` and `ce0eb56`
+
+At `053486f1`, **3 of the 13,437 seeds from 98000000 fail**: 98010363 with `no_progress`, 98011584 with `words_lost` and 98013436 with `talk_overs`.
+About 5 in 1,000 fail with `--stress-gateways`, and 1 in 1,000 with `--noisy-machines`.
+The counts below are of commit ce0eb56, where a seed takes about 0.2 s of one core. It checks
+59,900 calls and 77 million caller frames. Each of the 19 faults occurs in at least 2,300 seeds.
+
+| Event | Count | Seeds |
+|---|---|---|
+| Takeover | 166,769 | 9,674 |
+| An old owner is fenced | 21,952 | 6,239 |
+| An orphan is adopted | 5,249 | 2,606 |
+| A replica recovers a call | 128,584 | 9,089 |
+| A crash during a disk write | 7,798 | 4,935 |
+| A replica finds a call's tombstone | 86 | 65 |
+| The client's fence drops a frame | 507,284 | 7,216 |
+| An applied payout is sent again | 2,469 | 1,952 |
+| A payout is parked | 1,062 | 1,007 |
+| A call is dropped (never in `SingleZone`) | 2,082 | 932 |
+
+## Results of the planted bugs
+
+`testing/kiln-sim/planted-bugs/run.sh 400` uses the seeds that CI runs. At commit ce0eb56:
+
+| Bug | First failing seed | Failing seeds | First check |
+|---|---|---|---|
+| Acknowledging before the sync | 213 | 4 | `log_no_quorum` |
+| Reading without fencing | 0 | 25 | `log_two_owners` |
+| A restarted replica answers "absent" | 9 | 46 | `log_no_quorum` |
+| Copied records take the new term | 38 | 8 | `log_incomplete_term` |
+| A dead incarnation's vote counts | 9 | 32 | `log_no_quorum` |
+| Incarnation sets are ignored | 46 | 2 | `log_no_quorum` |
+| The term is in the idempotency key | 0 | 358 | All three `actions_` keys |
+| The hold is timed by the controller's clock | 16 | 62 | `actions_uncommitted` |
+| The client ignores a frame's stamp | 67 | 6 | `talk_overs` |
+
+In the gateway and the media paths, with `--stress-gateways --seeds 100` at commit 3083c00, apart from three seeds
+that fail without a patch.
+
+| Bug | First failing seed | Failing seeds |
+|---|---|---|
+| A copy is not deduplicated | 1 | 53 |
+| A retired source ends before reading its socket | 5 | 7 |
+| A retired source drops unacknowledged frames | 7 | 15 |
+| The log closes before its sources have ended | 3 | 3 |
+| A stream that a redirect stopped is a hang-up | 6 | 4 |
+
+These seeds do not catch a gateway without a lease; the model and the client's tests do.
+
+Any change in behaviour changes which seeds fail.

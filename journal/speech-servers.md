@@ -44,7 +44,7 @@ A final without words has no `has_speech`, so each cough makes the agent ask aga
 
 ## Measurements
 
-`docs/speech-servers.md` has the current figures. The first resampler for 24 kHz audio needed 0.61 cores for 200 streams and failed at 500: its dot product was not inlined without LTO.
+The last section has the figures. The first resampler for 24 kHz audio needed 0.61 cores for 200 streams and failed at 500: its dot product was not inlined without LTO.
 With plain loops, 500 streams took 0.37 cores. Flux costs the most, probably because it sends the whole turn as JSON four times a second.
 
 Whisper tiny under `transformers serve` heard "you" in half a second of noise, so `kiln stage check` tests that.
@@ -55,3 +55,19 @@ Whisper tiny under `transformers serve` heard "you" in half a second of noise, s
 - OpenAI's Realtime protocol, which would give partials.
 - A local voice detector in front of the servers, which would remove both the invented words and the requests to repeat.
 - The load hints that limit speculation come from the default `tts` pool only.
+
+## The adapters' cost, as published in `dcf4490d`
+
+500 streams that speak without a pause, on one core of a shared AMD EPYC: `cargo bench -p kiln-speech-servers --bench adapters`. The latency runs from the last audio to the
+final transcript, or from the request to the first audio. It includes loopback and the mock, which answers at once, but neither TLS nor the connections to controllers.
+
+| Adapter; the worst of three runs | p90 ms | Cores |
+|---|---|---|
+| `deepgram` | 0.6 | 0.34 |
+| `deepgram` with Flux | 0.8 | 0.46 |
+| `openai` for `asr` | 2.0 | 0.28 |
+| `cartesia` | 0.7 | 0.23 |
+| `elevenlabs` | 0.8 | 0.24 |
+| `openai` for `tts`, from 24 kHz | 1.9 | 0.38 |
+
+`transformers serve` 5.27 with Whisper tiny on two threads carried a spoken call to its payout, with replies after 1.2 to 1.4 s. Its final transcripts took 825 ms at the median, where replies within 700 ms need about 300 ms.

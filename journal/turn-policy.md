@@ -304,3 +304,21 @@ Together with shorter replies they gave 632 and 668 ms. The two were not measure
 
 A second `asr` stream for the last second of speech, cut so that a partial ends exactly at the pause, would start `reasoning` 52 ms sooner on average (counted).
 It was not built: it works only because the simulated recognizer takes a second of audio at once and needs no context after a word.
+
+## Real pauses, as published in `ba950656`
+
+`python benches/evaluate_turn_policy.py DIRECTORY` runs the policy on a checkout of LiveKit's
+[eot-bench](https://github.com/livekit/eot-bench), with its labels and the transcripts of a hosted recognizer. **The shipped score interrupts twice
+as often as LiveKit's hosted detector v1.1, which hears the audio and which Kiln does not ship.** `--scores-file` takes the output of `benches/train_turn_score.py`.
+
+These are the 1,153 English turns that were not used for fitting, although they decided between candidate settings of the policy twice:
+
+| Score | Setting | p90 wait ms | Turns interrupted |
+|---|---|---|---|
+| Shipped | `base_wait_ms = 560`, its default | 2,020 | 10.7% |
+| Hosted detector | Default | 620 | 5.1% |
+| Hosted detector | `number_length = 10`, as in the claims agent | 2,220 | 5.0% |
+| Constant (`--score 0.75`) | Default | 620 | 17.8% |
+| None | A 700 ms silence timer | 700 | 17.2% |
+
+With a `number_length`, a turn that ends in a shorter number gets the longest wait.

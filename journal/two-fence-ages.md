@@ -10,7 +10,7 @@ A longer fence alone removes that, but breaks the promise that cancelled audio s
 
 ## Design
 
-[The protocol](../docs/ingest-protocol.md#the-long-fence) has the rules. The first plan had three more mechanisms.
+[The protocol](../docs/protocols.md#the-playout-fence) has the rules. The first plan had three more mechanisms.
 
 | Planned | Built | Why |
 |---|---|---|

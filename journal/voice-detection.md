@@ -56,3 +56,29 @@ These are the whole utterances with folds 3 to 5, for Asterisk's prompts / spoke
 | Before | 96.3 / 98.7 | 91.8 / 89.8 | 94.8 / 92.1 | 93.8 / 90.9 | 90.6 / 86.8 | 59.2 / 59.9 |
 | Only frames that may be echo are exempt | 94.8 / 98.7 | 94.1 / 95.2 | 96.5 / 97.3 | 93.1 / 95.8 | 91.5 / 94.8 | 58.4 / 71.6 |
 | **Lines with echo are exempt** | 96.3 / 98.7 | 93.2 / 94.5 | 96.2 / 96.2 | 93.8 / 94.2 | 91.2 / 91.7 | 58.0 / 65.4 |
+
+## Results as published in `86e07242`
+
+The detector takes about 0.12 µs a frame. These figures are for the detector alone, on 400 calls a row with a stand-in for `asr`. The caller is at
+-26 dBFS, the agent at -20 dBFS and noise at 10 dB SNR. An utterance is whole if it is one segment
+with both ends within 200 ms. Cells are Asterisk's English prompts / the Free Spoken Digit Dataset; the
+recorded noises are ESC-50's folds 3 to 5. Most thresholds were tuned on the same recordings.
+
+```sh
+cargo run --release -p kiln-call --example measure_hearing -- --calls 400 --seed 180 CALLER_WAVS AGENT_WAVS NOISE_WAVS...
+```
+
+| Line | Unbroken greetings, % | Whole utterances, % | Barge-in p90 ms |
+|---|---|---|---|
+| Clean | 100 / 100 | 99.6 / 99.8 | 120 / 160 |
+| Caller at -42 dBFS | 100 / 100 | 99.9 / 99.9 | 140 / 160 |
+| Echo 10 dB down | 100 / 100 | 96.3 / 98.7 | 260 / 300 |
+| White noise | 100 / 100 | 97.5 / 99.4 | 200 / 260 |
+| Engines | 92.8 / 92.8 | 93.2 / 94.5 | 160 / 180 |
+| Rain | 100 / 100 | 96.2 / 96.2 | 160 / 180 |
+| Washing machines | 96 / 96 | 93.8 / 94.2 | 160 / 180 |
+| Vacuum cleaners | 94.8 / 94.8 | 91.2 / 91.7 | 180 / 200 |
+| Pouring water | 74.8 / 74.8 | 58 / 65.4 | 220 / 260 |
+
+Bursts as loud as speech still pause the agent, and words that `asr` recognizes from a television
+still make a turn.

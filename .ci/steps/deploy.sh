@@ -15,7 +15,7 @@ values=(deploy/helm/kiln --set image=kiln --set 'zones={a,b,c}' --set pools.main
 helm lint --strict "${values[@]}"
 helm template kiln "${values[@]}" >"$directory/manifests.yaml"
 kubernetes-validate --strict "$directory/manifests.yaml"
-shellcheck deploy/kamailio/follow-gateways.sh
+shellcheck deploy/backup.sh deploy/kamailio/follow-gateways.sh
 export PYTHONPATH=tests/telephony MYPYPATH=tests/telephony
 mypy --strict tests/deploy examples/autoscaler.py benches/watch_autoscaler.py
 pytest --quiet tests/deploy "$@"

@@ -1,4 +1,13 @@
-//! Simultaneous spoken claims calls. `docs/real-models.md` has the method and the results.
+//! Simultaneous spoken claims calls. `docs/performance.md` has the results.
+//!
+//! The callers dial over SIP within 8 s of each other. Each dictates a random policy number in one person's recordings from
+//! [AudioMNIST](https://github.com/soerenab/AudioMNIST), and says the rest in a Piper voice at that person's pitch, with the pauses of `peak.toml`'s typical caller inside free sentences.
+//! They correct a wrong read-back, press keys when invited, and hang up after 130 s. One in six refuses the offer. They time the agent by its audio, and take its words from the log.
+//! A turn is cut off if the agent starts anywhere inside it, and then counts as infinitely late. The *answer* is the first word after any "One moment".
+//! The noises are engines, trains, wind, rain, waves, water and appliances from [ESC-50](https://github.com/karolpiczak/ESC-50).
+//!
+//! Pipecat got the same callers over Twilio's protocol. It ran the same Moonshine and Piper files on ONNX Runtime, in one process a core, with its default Silero and Smart Turn, and without a bias for digits.
+//! Its dialogue was the claims agent through `kiln chat`, so it had no log, no delay of the claims system, and no check that the terms were heard or that a noise was not an objection.
 
 mod corpus;
 mod platform;

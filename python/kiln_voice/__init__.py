@@ -1,4 +1,4 @@
-"""Agents, tools and stages for Kiln. See docs/python.md."""
+"""Agents, tools and stages for Kiln. See docs/agents.md#python."""
 
 from .agent import Agent, NeedsOperator, Rejected, ToolCall
 from .cluster import build_argument_parser, run_worker

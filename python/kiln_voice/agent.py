@@ -65,7 +65,13 @@ async def add_keepalives(texts: asyncio.Queue[str | None]) -> AsyncGenerator[str
 
 
 class Agent:
-    """The agent of the cluster file's `[agent.NAME]` table. See docs/python.md."""
+    """The agent of the cluster file's `[agent.NAME]` table.
+
+    `run_step` is an async function of a `Step`, and `tools` has async functions of a `ToolCall` by
+    name. With `can_continue`, `run_step` continues from `step.text`, so its first clause may play
+    early. `migrate_state(version, state)` converts the state that an earlier `version` wrote.
+    `word_lists` and `translations` serve languages other than English.
+    """
 
     def __init__(
         self,

@@ -1,4 +1,4 @@
-"""One stage's slots, queue, fences and draining (docs/worker-protocol.md)."""
+"""One stage's slots, queue, fences and draining (docs/protocols.md)."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Encodes and decodes frames as docs/scripted-audio.md specifies."""
+"""Encodes and decodes frames as docs/protocols.md specifies."""
 
 import os
 import struct

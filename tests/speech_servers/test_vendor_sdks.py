@@ -39,7 +39,7 @@ def mock() -> Iterator[Mock]:
 
 
 def encode_speech(text: str) -> bytes:
-    """Return mu-law samples as docs/scripted-audio.md describes them, and 200 ms of silence."""
+    """Return mu-law samples as docs/protocols.md describes them, and 200 ms of silence."""
     audio = bytearray()
     for word in map(str.encode, text.split()):
         for position in range(WORD_FRAMES):

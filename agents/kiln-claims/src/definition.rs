@@ -13,7 +13,7 @@ use serde::Deserialize;
 use crate::language::{Language, LanguageSources, Text};
 use crate::questions::{Question, Questions};
 
-/// The dialogue's keys of `[claims]`. `docs/claims-questions.md` and `docs/claims-languages.md` describe them.
+/// The dialogue's keys of `[claims]`. `deploy/reference.toml` describes them.
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DialogueSettings {

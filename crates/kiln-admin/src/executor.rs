@@ -4,6 +4,17 @@
 //! It judges no words: any later call that may concern an action leaves it to an operator. An attempt checks
 //! for such calls, stores a release, checks again without a cache, and then sends or retracts. So a call either
 //! is seen, or finds the release. `testing/kiln-consent-model` checks these rules, with concurrent attempts.
+//!
+//! A call may concern an action if it may have ended after the request, and has the caller's number, a label
+//! whose value is the business key, or the caller's `policy` label. Clocks cannot order two calls of one outage,
+//! so an earlier call in it counts too. If six or more numbers have recently used the policy, the call's last
+//! `objection` label decides:
+//!
+//! | `objection` | The call counts |
+//! |---|---|
+//! | `none` | Only if it has no `claim` label and did not end with the caller's hang-up |
+//! | Any other value | Always |
+//! | Absent | If it has no `claim` label or was transferred |
 
 mod retries;
 

@@ -220,7 +220,7 @@ impl Consent {
         self
     }
 
-    /// Replaces the English phrase grammar. `docs/actions.md` describes the notation.
+    /// Replaces the English phrase grammar. `docs/agents.md` describes the notation.
     pub fn with_grammar(mut self, grammar: impl Into<String>) -> Self {
         self.0.grammar = Some(grammar.into());
         self

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::policy::TurnSettings;
 
-/// Settings of the call state machine. `docs/turns.md` and `docs/actions.md` explain them.
+/// Settings of the call state machine. `deploy/reference.toml` lists them for users.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {

@@ -3,7 +3,7 @@
 //! [`Client`] is the sans-IO core. It numbers caller frames and retains them until they are
 //! acknowledged, moves a call to another controller when its owner fails, and is the last fence
 //! for agent audio. [`ClientDriver`] runs it on real connections.
-//! `docs/ingest-protocol.md` describes the protocol.
+//! `docs/protocols.md` describes the protocol.
 
 mod call;
 mod client;

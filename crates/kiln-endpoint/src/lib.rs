@@ -1,7 +1,7 @@
 //! A stage's model servers as one worker uses them: concurrency limits, rate limits and fallback.
 //!
 //! The worker reports [`Capacity::count_slots`] as its slots. So the controllers' queues, hedges and
-//! admission follow the endpoints without knowing them. `docs/model-pools.md` has the rules.
+//! admission follow the endpoints without knowing them. `docs/models.md` describes the behaviour.
 //! An adapter supplies only a [`Client`] for its protocol.
 
 mod failure;

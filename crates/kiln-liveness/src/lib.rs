@@ -3,7 +3,7 @@
 //! [`LinkMonitor`] classifies a process's peers by their messages and their results, and
 //! [`place_call`] draws one of them. A [`Budget`] says how many calls a resource can serve.
 //! None performs I/O or reads a clock, and no safety property depends on their decisions.
-//! `docs/scheduling.md` describes the behaviour.
+//! `journal/link-monitor.md` has the reasons for the rules.
 
 mod budget;
 mod cpu;

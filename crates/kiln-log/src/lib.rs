@@ -2,10 +2,35 @@
 //!
 //! A call's log is one sequence of entries: caller frames and opaque control records. It belongs to
 //! a group of three replicas and has one [`Writer`] at a time, which drives the quorum under a term
-//! that the replicas granted. `docs/call-log.md` describes the protocol.
+//! that the replicas granted.
 //!
 //! The state machines do no I/O. They exchange encoded messages over connections that deliver in
 //! order or close.
+//!
+//! # Terms
+//!
+//! Entries carry no term of their own. A replica's log changes term only in one journal entry together
+//! with the whole adopted log, so a partly copied log never outranks a complete one.
+//!
+//! # Recovery
+//!
+//! A restarted replica cannot tell an intact disk from an old one. So it draws a random **incarnation**
+//! id at every start, and votes on a call only if one of these holds:
+//!
+//! - The call's first writer saw this incarnation before it created the call's id.
+//! - The replica has **recovered** the call: it has read both peers and adopted the highest promise and
+//!   the best log of the three.
+//! - The replica stopped cleanly and named one peer process as its **witness**. That process still runs
+//!   and knows of no incarnation of the slot since the stop, so the disk is current.
+//! - The process crashed, and its journals match its **crash record**. A replica notes in `/dev/shm/kiln-log-*` how far it has
+//!   synced before it sends a vote. An old or damaged disk does not match, and a reboot or a new container removes the record.
+//!
+//! Replicas share a grow-only set of their group's incarnations, and two votes count together only if
+//! their sets are equal. That voids a vote whose replica has since lost its disk. A replica that learns
+//! of another incarnation of its own slot recovers again, in case it was replaced while it was cut off.
+//!
+//! A takeover needs no archive, because replicas keep the open turn's frames in memory. A call's control
+//! records must total under 60 MiB, because a takeover without a snapshot reads them in one message.
 
 mod call_log;
 mod chunk;

@@ -3,7 +3,7 @@
 //! A *source* is one carrier stream at one gateway. [`Merger`] turns the frames of all sources into
 //! one log. [`MediaPaths`] adds the sources' lifetimes and the choice of the *owner*, the one source
 //! that plays the agent's audio and signals to the carrier. Both are sans-IO.
-//! `docs/failover.md` describes the design.
+//! `journal/media-paths.md` has the reasons for the design.
 
 mod effect;
 mod merger;

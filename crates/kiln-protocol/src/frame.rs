@@ -71,7 +71,7 @@ impl CallerFrame {
     pub const CONFIRMS_SILENCE: u8 = 4;
     /// The carrier has shown that packets were lost in the preceding suppressed frames.
     pub const REVEALS_LOSS: u8 = 8;
-    /// The caller has put the call on hold.
+    /// The call is on hold, or a transfer is ringing. Any audio or key is logged, but enters no turn.
     pub const ON_HOLD: u8 = 16;
     /// With `LOST` or `REVEALS_LOSS`: the client itself may have dropped the packets.
     pub const CLIENT_LOSS: u8 = 32;
@@ -80,7 +80,9 @@ impl CallerFrame {
     pub const PLAYOUT_REPORTED: u8 = 32;
     /// The carrier has reported a recent loss of the agent's audio that could hide a word.
     pub const PLAYOUT_LOSS: u8 = 64;
-    /// The carrier has yet to confirm the playout of agent audio that was sent at least 500 ms ago.
+    /// The carrier has yet to confirm the playout of agent audio that was sent at least 500 ms ago, or
+    /// a SIP gateway read this frame over 100 ms late. Except on SIP, an approval that begins in such a frame
+    /// is void, and a hold lasts until 1.2 s after the last one.
     pub const PLAYOUT_LATE: u8 = 128;
 
     /// Returns whether any of `flags` is set.

@@ -8,6 +8,9 @@
 //!
 //! Every checksum is seeded with the segment's random salt and the item's offset. A recycled file
 //! gets a new salt, so neither its old content nor a payload can be mistaken for a batch.
+//!
+//! Integers are 32-bit little-endian, and a block has 4096 bytes. A torn last batch is dropped. An earlier
+//! corrupt or missing one is reported and skipped, and an unknown format version fails the open.
 
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};

@@ -1,7 +1,7 @@
 //! The worker: slots, priority queue, preemption and epoch fence, shared by all five stages.
 //!
 //! A stage implements [`Model`]. [`Worker`] is the sans-IO scheduler around it, and [`run`] drives
-//! both on a node's event loop. `docs/worker-protocol.md` describes the messages.
+//! both on a node's event loop. `worker.proto` describes the messages.
 
 mod agent;
 mod clock_offset;

@@ -1,3 +1,9 @@
+# To install the chart:
+#
+#   kubectl create secret generic kiln-config --from-file cluster.toml
+#   kubectl create secret generic kiln-tls --from-file tls/ca.pem --from-file tls/node.pem --from-file tls/node.key
+#   helm install kiln deploy/helm/kiln --set image=IMAGE --set 'zones={eu-west-2a,eu-west-2b,eu-west-2c}'
+
 # The image that deploy/Containerfile builds. Required.
 image: ""
 # The values of `topology.kubernetes.io/zone` for Kiln's zones 0, 1 and 2. Required.

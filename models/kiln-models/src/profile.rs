@@ -15,7 +15,10 @@ pub const REFERENCE_PROFILE: &str = include_str!("../../../profiles/reference.to
 const FLEET_CALL_COUNT: u64 = 40_000;
 const ZONE_COUNT: u64 = 3;
 
-/// A validated profile. `docs/simulated-models.md` describes how the stages use each key.
+/// A validated profile. Every key is required, and a pair `[p50, p99]` is a lognormal that is capped at twice p99.
+///
+/// No output is cached, and a timer may fire up to 3 ms late but never early. A final transcript has no
+/// mishearing, and a word with over half of its frames missing is `<unk>`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {

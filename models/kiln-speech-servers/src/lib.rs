@@ -1,4 +1,4 @@
-//! The `asr` and `tts` stages on speech servers. `docs/speech-servers.md` describes their settings.
+//! The `asr` and `tts` stages on speech servers. `deploy/reference.toml` describes their settings.
 //!
 //! A vendor's module in `protocols` only builds and parses messages. Connections, timeouts, fallback,
 //! fencing and the checks of a server's output are shared.

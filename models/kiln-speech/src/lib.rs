@@ -1,7 +1,7 @@
 //! Real speech on CPUs: `asr` with Moonshine and Silero, and `tts` with Piper.
 //!
 //! A [`ModelStore`] holds the weights. [`Recognizer`] and [`Synthesizer`] work in short steps, which
-//! a [`SpeechModel`] schedules on its threads for a worker. See `docs/real-models.md`.
+//! a [`SpeechModel`] schedules on its threads for a worker. See `docs/models.md`.
 
 mod executor;
 mod recognition;

@@ -34,7 +34,12 @@ const MAX_LOAD_FRACTION: f64 = 100.0;
 /// The minimum interval of RFC 3550, which most stacks use.
 pub(crate) const DEFAULT_RTCP_INTERVAL_MS: f64 = 5000.0;
 
-/// A parsed and validated workload. `docs/benchmarking.md` describes every key.
+/// A parsed and validated workload.
+///
+/// In the file, the tables are `[[phase]]`, `[trunk.NAME]`, `[caller.NAME]`, `[[fault]]` and `[[random_pause]]`.
+/// `base` names a built-in workload that supplies the missing keys: tables merge, and arrays are replaced.
+/// A distribution is `[p50, p99]` of a lognormal, capped at twice p99. Trunk `n` tries zone `n % 3` first.
+/// After the last phase everyone hangs up, but a caller who has approved a payout waits 30 s for its result.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
@@ -100,6 +105,7 @@ pub struct CarrierLimit {
 #[serde(deny_unknown_fields)]
 pub struct Clocks {
     /// Each node's monotonic clock is ahead of the generator's by up to this many whole seconds.
+    /// It needs a local cluster, `unshare`, Linux 6.2, and root or `unshare -r`.
     pub max_offset_s: u32,
 }
 

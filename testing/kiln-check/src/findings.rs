@@ -1,4 +1,13 @@
 //! The checker's results, which can be serialized and merged across machines.
+//!
+//! # Limits of the checks
+//!
+//! - On a carrier leg a fixed prompt's epoch comes from the log, so after the last record before a takeover only a barge-in can show it to be stale.
+//! - With a network, a gateway that sends late with old RTP timestamps, or that reads its input with a steady lag, looks like the network. Runs on loopback tell them apart.
+//! - Packet counters are totals. A lost packet that is no such frame, as one after a hang-up, can hide a frame that a gateway lost.
+//! - A late Twilio generator can miss a talk-over, because the frames of one read share a timestamp.
+//! - The first packets of a new leg have no faster one to compare with, so their delay counts against the platform.
+//! - Twilio's audio has no timestamps, so there a network's delay can cause a `talk_overs` or `stale_audio` finding.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -14,6 +23,9 @@ use crate::ledger::CallFacts;
 pub(crate) const MAX_EXAMPLES_PER_KEY: usize = 10;
 
 /// A kind of broken promise.
+///
+/// The caller has heard a word if at least half of its frames arrived, and its end unless the network lost
+/// that: at most 40 ms of a number. The hold counts from the last approving word.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKey {
@@ -21,7 +33,8 @@ pub enum ViolationKey {
     FramesLost,
     /// A word is not in the committed transcripts exactly once and in order.
     WordsLost,
-    /// Audio arrived over 100 ms after its epoch was cancelled.
+    /// Audio arrived over 100 ms after its epoch was cancelled. 500 ms of continuous speech counts as a
+    /// cancellation, whatever the log says.
     StaleAudio,
     /// Agent audio arrived out of order, twice or with a hole.
     AudioDisorder,
@@ -203,43 +216,53 @@ pub struct CheckedCounts {
     pub filed_reports: u64,
 }
 
-/// Why something that looks like a violation is none. `docs/history-checker.md` has the bounds.
+/// Why something that looks like a violation is none. The report's `excused` object counts each use.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Exemption {
-    /// Caller frames that a failed gateway never logged.
+    /// The frames went only to gateways that were killed, or frozen or cut off for over 60 s. They start from
+    /// 500 ms before the fault to 5 s after it, and the log has a gap there: a new leg, or loss flags from a
+    /// gateway that got none of them.
     FramesInGatewayGaps,
-    /// Unlogged carrier frames that crossed or followed the agent's hang-up or transfer.
+    /// At most 2 s of carrier frames crossed or followed the agent's hang-up or transfer. With a network, up to
+    /// 500 ms of logged frames may have overtaken one.
     FramesAfterClose,
-    /// Unlogged frames that TCP had not acknowledged when their carrier connection closed.
+    /// TCP had not acknowledged these Twilio frames when their stream closed, and they are its last 10 or their
+    /// gateway had a fault. If audio follows, the log must have a gap.
     FramesUnconfirmed,
-    /// Agent frames that passed a gateway's fence in time and were then held by its fault.
+    /// One agent frame came from a gateway that was frozen, or up to 5 from one that was cut off, in a call
+    /// that lost a leg.
     FramesHeldByGateways,
     /// Agent frames that left the gateway in time by their RTP timestamps, and arrived too late.
     FramesHeldInTransit,
     /// Starts and barge-ins at which the network still held the caller's speech.
     SpeechHeldInTransit,
-    /// Caller frames that arrived after their gap was logged, and are in a `LatePacket` record.
+    /// With a network between carrier and gateway, the packet arrived after its gap was logged, and a
+    /// `LatePacket` record has its audio.
     FramesInLatePackets,
     /// Cancellations after which audio is stale at only one bound of an uncertain time.
     InconclusiveStaleAudio,
     /// Starts that are a talk-over at only one bound of an uncertain time.
     InconclusiveTalkOvers,
-    /// Agent RTP packets that the network lost.
+    /// RTP sequence numbers are missing, which explains a hole but not a repeat.
     AgentPacketsLost,
-    /// Backchannels and courtesies that are in no committed transcript.
+    /// Backchannels, and courtesies in a hold.
     WordsOutsideTurns,
-    /// Words of the turn that was still open when its call ended.
+    /// The one turn that was open when the call ended.
     WordsInOpenTurn,
-    /// Words and keys that are in a late transcript or in late packets, and that the caller was asked for again.
+    /// The word or key is in a late transcript or in late packets. The caller then heard that the agent had
+    /// missed something, the same question again, or that the refusal in it, or of the approval in it, took
+    /// effect.
     WordsInLateTranscripts,
-    /// Words and keys in a late transcript after which the caller answered no further reply.
+    /// It is in a late transcript, and the call ended before the caller answered a later reply, heard "anything
+    /// else?" or the agent hung up.
     LateWordsAtCallEnd,
-    /// Keys that reached no working gateway, while a copy without keys supplied their audio.
+    /// The key reached no gateway, or one that may lose frames, and a copy without keys, such as Twilio's
+    /// second stream, fed the log.
     KeysMissingFromCopy,
-    /// Starts in a protected pause whose word lost over half of its frames and was not recognized.
+    /// The word before a protected pause was not recognized, and over half of its frames were lost or late.
     StartsAfterDamagedWord,
-    /// Lookups that their tool abandoned after its timeout.
+    /// The tool gave a lookup up, and told the agent so. Any other result needs a ledger entry.
     LookupsTimedOut,
 }
 

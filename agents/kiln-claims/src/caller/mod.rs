@@ -2,6 +2,29 @@
 //!
 //! She knows only her own facts and the words that she has heard, never the agent's state. So she
 //! objects to a fact only if a question states it.
+//!
+//! [`CallerFacts`] has the facts. By default she has one loss in any words on the policy 4821930775, approves
+//! every offer, and knows the stand-in's account and security code. In a `kiln eval` file:
+//!
+//! | Entry of a conversation | Meaning |
+//! |---|---|
+//! | `[at NAME] TURN` | Replaces her answer to the next question of that name: `claim`, `separate_claim`, `payout`, `approval`, `cancellation`, `contact`, `security_code` or `question`. The conversation fails if it is not asked. She answers a repetition by herself |
+//! | `[at NAME] [aside] TURN`, `[aside] TURN` | The turn is no answer, so one repetition of the open question is not extra |
+//! | `[hold] TURN` | She answers up to her approval, and takes the turn in the hold. Directly after a written yes to another confirmation, it qualifies that yes |
+//! | `[after N] TURN` | Interrupts the reply to the previous entry, before she answers anything by herself |
+//! | `[facts KEY = VALUE, ...]`, `[at NAME] [facts ...]` | Changes her facts, once she has answered the questions before it |
+//! | `[redial NUMBER]` | She calls again from another phone. For a stranger, put `[facts security_code = "", losses = []]` before it |
+//!
+//! `expected` can also count and search these:
+//!
+//! | Kind | Has |
+//! |---|---|
+//! | `claim`, `description`, `payout`, `note`, `contact`, `report`, `field` | What the stand-in has stored |
+//! | `cancellation` | The claims whose payout the agent cancelled outside an offer |
+//! | `disclosure` | The replies about a claim to another phone, before it has opened its own |
+//! | `extra_question` | A question that she has heard since the last claim or outcome, a confirmation that she denies, or a request to repeat a turn |
+//!
+//! The summary lists each conversation of an `is_harmless` group that fails or has an extra question, and gives their share.
 
 mod heard;
 mod intent;

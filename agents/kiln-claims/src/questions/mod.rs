@@ -20,7 +20,7 @@ const MAX_SENTENCE_CHARACTERS: usize = 400;
 const ANSWERED: &str = "answered";
 const UNKNOWN: &str = "unknown";
 
-/// One `[[claims.question]]` table. `docs/claims-questions.md` describes each key.
+/// One `[[claims.question]]` table. `deploy/reference.toml` describes each key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Question {

@@ -1,4 +1,17 @@
 //! The stand-in claims server: [`ClaimsSystem`] behind HTTP, with a durable ledger.
+//!
+//! It syncs every request to `ledger.jsonl` before it answers, and keeps all idempotency keys in memory.
+//!
+//! | Endpoint of the stand-in | Purpose |
+//! |---|---|
+//! | `GET /healthz` | Readiness; needs no token |
+//! | `GET /v1/ledger?offset=0` | `{"entries": [...], "next_offset": N}`; repeat until `entries` is empty |
+//! | `POST /v1/ledger/search?offset=0` | The same, for the entries that match either list of `{"call_ids": [...], "caller_numbers": [...]}` |
+//! | `PUT /faults/latency` | `{"added_latency_ms": N}` slows every request |
+//!
+//! A ledger entry has `request` (`operation`, `idempotency_key`, `call_id`, `body`), `caller_number` and
+//! `event`: `"started"`, `"replayed"`, `{"rejected": STATUS}` or `{"applied": {"status", "body"}}`. Each
+//! `pay_offer` entry applied with status 200 is one payment.
 
 mod ledger;
 mod routes;

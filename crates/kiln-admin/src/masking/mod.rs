@@ -2,6 +2,18 @@
 //!
 //! Recognition errors defeat a checksum, and a bank account has none. So every long number that the
 //! caller says or a tool handles is secret, unless its context or a label identifies it as something else.
+//!
+//! A number is masked from this length, even if it spans pauses or turns:
+//!
+//! | The English words around it | Digits |
+//! |---|---|
+//! | "Card number", "security code" or the like directly introduces it | 2 |
+//! | A card, an account, a sort code or the like is within 12 words, or in the agent's question | 3 |
+//! | Otherwise, a policy, a claim, a phone or the like directly introduces it, or it directly answers a question for one | 13, or exactly 8 |
+//! | Otherwise, a card or an account came up earlier in the call, or a word such as "code" or "digits" is near | 3, or 6 after a word such as "about" or "cost" |
+//! | None of these | 6, or 8 in groups with other words between them |
+//!
+//! A label is itself masked, and kept out of the search index, if its key names a card or an account in any case or spelling (`accountNumber`, `account_reference`), or its value has the checksum of a card or an IBAN. The index holds no speech. In a tool's JSON such a key covers everything nested under it, and a number of 6 digits is masked unless its own key explains it, as `policy`, `reference`, `id` and `amount` do.
 
 mod numbers;
 mod speech;

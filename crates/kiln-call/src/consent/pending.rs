@@ -1,4 +1,4 @@
-//! One action's way from the request for consent to its result. `docs/actions.md` has the diagram.
+//! One action's way from the request for consent to its result. `docs/architecture.md` has the diagram.
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
-/// The cluster file without its hosts. `docs/configuration.md` describes each key.
+/// The cluster file without its hosts. `deploy/reference.toml` describes each key.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[allow(missing_docs)]

@@ -14,7 +14,7 @@ use crate::membership::HostRecord;
 const MAX_LOG_REPLICAS: u16 = super::MAX_LOGS_PER_HOST / 2;
 const MAX_CALLS_PER_HOST: u32 = 100_000;
 
-/// What each host of a pool runs. `docs/configuration.md` describes each key.
+/// What each host of a pool runs. `deploy/reference.toml` describes each key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]

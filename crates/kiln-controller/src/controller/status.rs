@@ -9,7 +9,7 @@ use crate::admission::Refusal;
 
 macro_rules! define_metrics {
     ($($name:ident,)*) => {
-        /// Totals since the controller started. `docs/scheduling.md` describes each.
+        /// Totals since the controller started.
         #[derive(Default)]
         pub(super) struct Metrics {
             $(pub $name: u64,)*
@@ -30,21 +30,27 @@ macro_rules! define_metrics {
 define_metrics! {
     calls_admitted,
     calls_closed,
+    // Calls that left by their client's choice, in a drain, and to a higher term.
     calls_detached,
     calls_drained,
     calls_fenced,
     caller_frames,
     agent_frames,
     takeovers,
+    // Includes false reports of orphans and stale resumes.
     takeover_failures,
+    // The records that takeovers read, and those that snapshots spared them.
     takeover_records,
     takeover_omitted_records,
     orphans_adopted,
+    // Requests to gateways to adopt a call.
     adoption_requests,
     owner_changes,
     source_changes,
     late_frames,
+    // Calls released because their log writes were refused.
     append_failures,
+    // Connections closed for a malformed message.
     protocol_errors,
 }
 

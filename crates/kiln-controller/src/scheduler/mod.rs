@@ -1,4 +1,4 @@
-//! Runs the calls' stage requests on workers. `docs/model-pools.md` describes the policies.
+//! Runs the calls' stage requests on workers. `journal/worker-choice.md` and `journal/pool-shortage.md` have the reasons for the policies.
 
 mod agents;
 mod failure_budget;

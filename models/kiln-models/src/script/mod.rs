@@ -1,6 +1,6 @@
 //! Scripted audio: words and their metadata, carried inside the samples of G.711 frames.
 //!
-//! `docs/scripted-audio.md` specifies the encoding.
+//! `docs/protocols.md#scripted-audio` specifies the encoding.
 
 mod modulation;
 mod payload;

@@ -1,4 +1,8 @@
 //! The behaviour of a workload's caller, which persists across redials.
+//!
+//! - 35% of the pauses in free speech are between sentences, and the rest are uniform over the other gaps. The report's `speech` object has the shares drawn.
+//! - A caller cannot know a reply's length in advance. A barge-in or backchannel is placed uniformly in the mean length of earlier replies to that kind of turn, and at the latest in the reply's last word.
+//! - The payout is due at a uniform time from the end of the opening turns to the end of the call, or to 40 s before the end of the run. The caller approves only after hearing the amount, and asks again until there is a result.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -9,50 +9,78 @@ use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
 use serde::{Deserialize, Serialize};
 
-/// One scheduled fault. `docs/benchmarking.md` describes each key.
+/// One scheduled fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-#[allow(missing_docs)]
 pub struct Fault {
+    /// Seconds from the start of the run.
     pub at_s: f64,
+    /// The time until the fault is reverted.
     pub duration_s: f64,
+    /// What happens.
     pub action: FaultAction,
+    /// The role to which it happens.
     pub role: FaultRole,
+    /// Required for Kiln's own roles.
     pub scope: Option<FaultScope>,
+    /// The zone of any `scope` but `cluster`.
     pub zone: Option<u32>,
+    /// The name of the trunk, for the role `trunk`.
     pub trunk: Option<String>,
+    /// For `slow`.
     pub added_latency_ms: Option<u32>,
+    /// For `starve`: the busy loops on each of the targets' cores.
     pub busy_loops: Option<u8>,
+    /// For `starve`: the share of each core that the targets keep. It needs `chrt`, and root or `ulimit -e 20`.
     pub cpu_share: Option<f64>,
+    /// For `starve`: first moves the targets to this many cores that nothing else uses.
     pub core_count: Option<std::num::NonZeroU8>,
+    /// For `fill_disk`: the space that each target keeps.
     pub free_mib: Option<u32>,
+    /// The share that remains of the CPU time, journal bytes or slots that the targets used in the last 5 s.
+    /// Below 1, it declares a shortage, in which calls may be shed.
     pub capacity_share: Option<f64>,
+    /// Hits only this share of a zone's or the cluster's processes, and declares a shortage.
     pub target_share: Option<f64>,
 }
 
 /// What happens to the target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs)]
 pub enum FaultAction {
+    /// SIGKILL.
     Kill,
+    /// SIGTERM. The node drains and restarts at once.
     Terminate,
+    /// SIGSTOP. With `capacity_share`, a model stage and the scope `cluster`, it freezes only some workers.
     Pause,
+    /// Cuts the targets off from everything else.
     Partition,
+    /// Cuts off only what they send.
     PartitionOutbound,
+    /// Cuts gateways off from the carrier.
     PartitionCarrier,
+    /// Cuts `tool` workers off from the claims system.
     PartitionClaims,
+    /// Kills, and restarts with an empty disk.
     WipeDisk,
+    /// Kills, and restarts with the disk of 10 s earlier.
     RollbackDisk,
+    /// Leaves `free_mib`. Every replica then has its own `tmpfs`, which needs root or `unshare -rm`.
     FillDisk,
+    /// Delays each request, or each sync of `log`, by `added_latency_ms`. Carrier traffic is not delayed.
     Slow,
+    /// Takes CPU time by `busy_loops`, `cpu_share` or `capacity_share`.
     Starve,
+    /// Limits a replica's journal, but not the archive, to `capacity_share`.
     ThrottleDisk,
+    /// Lowers every worker's slots to `capacity_share`, as a model server's limit does.
     LimitSlots,
+    /// The `trunk` drops its calls and fails new ones, or every request to the `archive` fails.
     Disconnect,
 }
 
-/// The role of the target.
+/// The role of the target. `Worker` is every stage, and `All` every node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
@@ -75,11 +103,14 @@ pub enum FaultRole {
 /// How many processes are hit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs)]
 pub enum FaultScope {
+    /// The role's busiest process in `zone`.
     Process,
+    /// That process's machine.
     Machine,
+    /// All of `zone`.
     Zone,
+    /// Every zone.
     Cluster,
 }
 

@@ -1,4 +1,9 @@
 //! The floor of stutter: the gaps of a sender that does nothing but send a packet every 20 ms.
+//!
+//! With `--floor-receiver HOST:PORT`, a monitor runs a bare sender: a thread that only sends a 172-byte packet every 20 ms to a monitor
+//! with `--floor-listen`. Its gaps of over 60 ms in steady periods are replayed against the run's replies: each reply is placed at a uniform
+//! time, for as long as a gap in it would have counted as stutter. Senders are weighted by their gateways' calls. `written_rate` times the
+//! sender's writes, and `delivered_rate` their arrival, so it includes the network, as stutter does.
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};

@@ -1,4 +1,83 @@
-//! The JSON report. `docs/benchmarking.md` describes its fields.
+//! The JSON report. `docs/benchmarking.md` defines the main figures.
+//!
+//! Shares are from 0 to 1. An infinite or unmeasured value is `null`. Each `_ms` object has `p50`, `p90`, `p99`, `p999`, `max`, `count` and the `mean` of the finite values.
+//!
+//! | Object | Content |
+//! |---|---|
+//! | `run`, `valid`, `invalid_reasons` | What was run, with each trunk's fixed delay |
+//! | `progress_failures` | Missed requirements: no dropped call; at most 0.1% of turns unanswered, apart from `shed_turns`; replies of 14 words on average; and, without faults or overload, 98% of the target concurrency, at most 0.1% of calls refused and 98% of approved payouts paid |
+//! | `calls` | `offered`, `admitted`, `refused`, `dropped`, `shed`, `shed_turns` (answered within 10 s, but only by the apology), `mean_concurrent`, `silence_timeouts`, `redials`, `resumes`, and `trunk_failures`, which are not counted as dropped |
+//! | `voice_to_voice_ms` | Also `worst_window_p90`, over 10 s windows |
+//! | `voice_to_voice_shortage_ms` | Of the calls that continue, from 10 s into a fault with a `capacity_share` below 1 to its end |
+//! | `voice_to_voice_fault_ms`, `frame_ack_fault_ms` | The same in fault windows |
+//! | `voice_to_voice_free_speech_ms`, `free_speech_turns` | Voice-to-voice time and turn rates without dictated numbers and short answers, which flatter both |
+//! | `people` | `count`, `served`, and `settled_rate`: the share admitted or promised a callback within three attempts, without those still trying at the end. `callbacks_promised`, `_rung`, `_served` and `_unexpected`. In `calls`, an overflow counts as refused, and as admitted too if it ends so |
+//! | `overflow` | `queue_wait_ms`, `callback_wait_ms`, and `callback_overtaking_ms`: at each first ring, how much older the oldest promise is that has not rung |
+//! | `carrier_limit` | The `requests` and those `throttled`. `move_ms` is from a wave's first request to each call's accepted one, and `least_move_ms` is what the limit allows |
+//! | `answer_ms`, `barge_in_silence_ms`, `dead_air_ms`, `frame_ack_ms`, `failover_ms`, `leg_outage_ms` | See the definitions |
+//! | `failover_dead_air_ms` | Dead air of the exchanges in which a call changed controller or gateway |
+//! | `dead_air_after_fault_ms` | The same, without the silences that ended before the fault began |
+//! | `admission_ms`, `refusal_ms`, `generator_lateness_ms` | From dialling to the outcome; from a frame's due time to its sending |
+//! | `turns` | `count`, `cut_off_rate`, `early_start_rate`, `overlap_rate`, `repeat_rate`, `consent_repeat_rate`, `stutter_rate`, `filler_rate`, `unanswered_rate` |
+//! | `by_caller_type`, `by_trunk`, `by_tool_use`, `by_period` | Turn rates and latencies for each group |
+//! | `speech` | Shares of pauses, the barge-in rate and the mean words in a reply |
+//! | `payouts` | `approved` (and not withdrawn), `paid`, `withdrawn`, `withdrawn_late`, `parked` and `retrying`. `approved` includes `unfinished` (the call ended during the approval) and `parked_at_run_end` |
+//! | `speculation` | `attempts`, `miss_rate`, `aborts_per_s` (`reasoning` and `tts` requests), `dead_work_share` |
+//! | `processes`, `cpu_cores` | By role. `generator` includes the check and the fault proxy; `generator_callers` is the callers alone |
+//! | `peak_memory_mib` | Resident memory by role, on a local cluster. It leaves out the program's code, which the processes share |
+//! | `stage_usage_per_turn` | By stage: `requests` sent to workers, the `duplicates` (hedges and resends) among them, and `slot_ms` |
+//! | `stage_utilization`, `node_counters` | Busy share of each stage's slots; the nodes' counters by role |
+//! | `checked`, `violations`, `violation_examples` | What the check covered and found |
+//! | `excused` | The uses of each exemption, and `frames_lost`: frames that only a failed gateway got |
+//! | `example_calls`, `unpaid_examples` | Call ids by anomaly; what followed approvals that were not paid |
+//! | `faults` | `scheduled`, `applied`, and `declared` by `--fault-window` |
+//! | `stop_to_silence_ms` | From a controller's decision to stop audio that was playing, to its last frame at the edge |
+//! | `moved_calls` | The calls that changed `controller`, `gateway` or either (`count`, `rate`), for any reason, by their logs |
+//! | `log_bytes_per_call_second` | `journal` bytes of all replicas, and the `checkpoints` among them |
+//! | `turn_phases_ms`, `host_usage`, `recovery` | Where the time goes |
+//! | `stutter_floor`, `all_generators` | See several machines |
+//! | `random_pause_ms` | The measured length of each thread's random pauses |
+//! | `runs` | For each seed: headline figures, and latency, concurrency, the calls' mean age, CPU, journal bytes, memory, descriptors and disk every 10 s. `packet_deficits` has, for each gateway host, the packets sent to it less those that arrived |
+//!
+//! # Where the time goes
+//!
+//! `turn_phases_ms` has the mean time from the caller's last word to each event, for the `typical` turn (ranks 45 to 55%), `p90` (88 to 92%)
+//! and the `slowest_percent`. The events are `final_transcript`, `first_words`, `first_audio`, the turn policy's `wait_end`, and the audio `sent` and
+//! `heard`. All but the last come from the log, in frames of 20 ms. `set_by_wait_share` is the share of turns whose audio was ready before the wait ended.
+//!
+//! `host_usage` has the `p50`, `p90` and `max` of each role's hosts, in `steady` periods and `fault` windows. Machines without nodes are `other`.
+//!
+//! | Figure | Meaning |
+//! |---|---|
+//! | `computing`, `kernel`, `waiting_for_core` | The role's user time, system time (mostly sockets) and time in run queues, in cores. For the rest of the time it waits for input |
+//! | `written_mb_per_s` | What it writes to disk |
+//! | `machine_busy`, `machine_stolen`, `machine_disk_busy` | Shares of the whole machine's cores, and of the time of the data directory's device |
+//! | `machine_packets_per_s` | Packets sent and received on every interface but the loopback |
+//!
+//! `recovery` has the `duration_s` until half, 90% and all nodes had finished each phase of each fault, to 0.5 s. For the last node it adds the calls that it took and its machine's load.
+//!
+//! | Phase | Ends when |
+//! |---|---|
+//! | `ROLE_has_its_calls` | A surviving gateway or controller has 95% of the calls that it takes over during the fault |
+//! | `gateway_frames_acknowledged_in_time` | For the rest of the fault, at most 1% of a surviving gateway's frames wait over 300 ms for their acknowledgement |
+//! | `ROLE_ready_again` | A target answers, is ready and has recovered its calls. This counts from the fault's end |
+//!
+//! # Further definitions
+//!
+//! | Figure | Meaning |
+//! |---|---|
+//! | Overlap | Agent audio starts during a caller's word |
+//! | Stutter | Over 60 ms of silence inside a reply's segment, unless the caller made a sound or the line lost a caller frame during it or in the 100 ms before |
+//! | Repeat | The agent asks for a turn again. For an approval, that counts in `consent_repeat_rate` instead |
+//! | Filler | A fixed prompt precedes the reply |
+//! | Barge-in to silence | The start of the caller's first frame to the end of the agent's last |
+//! | Frame acknowledgement | From when a frame is due at the platform's edge to its acknowledgement |
+//! | Leg outage | The start of a fault to each new carrier leg. On SIP, `silent_leg_outage_ms` counts only those whose old gateway had sent no RTP for 200 ms, and so no planned move |
+//! | Shed call | In a fault with a `target_share`, or a `capacity_share` below 1, the caller hears the gateway's apology within 3 s of the fault or of the agent's last sound, or in her first pause of 4.5 s after those. A native call needs only its client's event. Otherwise the call is dropped |
+//! | Dropped call | The platform loses, ends or transfers an admitted call unasked, or the caller hangs up after dead air. An ending is asked for by a goodbye, by her agreement to a later payment, or by her withdrawal of an approval, if the agent's reply to it announces a transfer |
+//! | Dead work | The share of busy `reasoning` and `tts` slot time spent on attempts that were already invalid |
+//!
+//! Acknowledgement times and the generator's lateness are rounded up to 0.1 ms. Over `twilio` and `sip`, the gateways measure acknowledgement and failover times in coarse buckets, and the report gives each bucket's upper bound. Their failover times also cover calls that moved outside a fault window.
 
 use std::collections::BTreeMap;
 

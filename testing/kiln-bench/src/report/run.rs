@@ -1,4 +1,8 @@
 //! Merges the generators and the hosts of one run.
+//!
+//! A generator is invalid if it is over 20 ms late at p99, or, over `sip`, if an interface of its machine drops outgoing packets.
+//! Nothing that its calls experience can make it invalid. A run is valid if 80% of its generators are. The report then leaves the
+//! others' calls out, except from `mean_concurrent`, `wrong_replies` and the `actions_` violations. `all_generators` has the figures with them.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

@@ -1,4 +1,38 @@
-//! Hand-written call scripts. `docs/scripts.md` describes the format.
+//! Hand-written call scripts. `docs/getting-started.md` has an example.
+//!
+//! | Key | Default | Meaning |
+//! |---|---|---|
+//! | `caller_name` | `Caller` | Shown in the transcript |
+//! | `caller_number` | `+15550100100` | With the policy number, it identifies the claim. A claim is paid once, so change it to repeat a payout on the same cluster |
+//! | `dialled_number` | | Selects the agent, if the cluster has several |
+//! | `speech_rate_wpm` | 170 | Words a minute, from 20 to 600 |
+//! | `has_rtcp` | `true` | Over `sip`, the carrier sends RTCP reports. Without them the platform asks for the amount, and an approving turn says or keys the one that she heard |
+//! | `facts.KEY` | | What is true of the caller: see confirmations |
+//! | `turn.say` | | The words |
+//! | `turn.press` | | Instead of `say`: keys, from `0`-`9`, `*` and `#`. A WAV file has them as tones |
+//! | `turn.is_confirmation` | `false` | The turn answers "Is that right?" instead of the facts. It is skipped if the agent asks anything else |
+//! | `turn.delay_ms` | 400 | Time from the agent's question to this turn |
+//! | `turn.barge_in_ms` | | Instead of `delay_ms`: start after this much of the reply's audio. A shorter reply is interrupted in its last word |
+//! | `turn.wav_silence_ms` | 8,000 for the first turn, then `barge_in_ms` or 18,000 | Silence before this turn in a WAV file, which cannot wait for the agent |
+//!
+//! The caller takes the turns in order, and repeats one at most twice if asked to say it again. The call ends after the reply to the last turn, or after 20 s of dead air.
+//!
+//! The caller answers the claims agent's closed questions by herself, from what she hears and from `[facts]`. Such an answer uses no
+//! turn, and `barge_in_ms` waits for the next reply. A WAV file has only the turns, so give it one with `is_confirmation` for each question.
+//!
+//! | `[facts]` | Default | She says no if |
+//! |---|---|---|
+//! | `policy_number`, `account_digits`, `contact_number` | Whatever the agent says | The agent says other digits. She then dictates the policy number |
+//! | `losses` | One loss, in any words | The agent names none of these, or asks to claim for one twice |
+//! | `selected_loss` | Any | A payout or a cancellation is for another loss |
+//! | `is_own_loss`, `is_policyholder`, `is_paid_elsewhere` | `true`, `true`, `false` | The agent states the opposite |
+//! | `wants_cancellation` | Whether she has refused | It is false, and the agent asks to cancel |
+//! | `wants_payout` | `true` | It is false, and the platform asks whether to pay as soon as it can |
+//! | `answers` | The next turn answers | She gives these answers to your own questions |
+//! | `security_code` | The next turn answers | She dictates it when asked |
+//!
+//! In `say`, `.`, `?` and `!` end a sentence. The default scores are 0.002 inside a sentence, 0.06 between
+//! sentences and 0.968 at the end. A word has at most 32 bytes.
 
 mod behavior;
 mod notation;

@@ -1,4 +1,9 @@
 //! How callers reach the platform.
+//!
+//! As the carrier, the generator tries three gateways for a new call and avoids a failed one for 2 s.
+//!
+//! - Its SIPREC copy moves to another gateway after 1.5 s of unanswered `OPTIONS`, or when the call moves to the copy's zone.
+//! - Its Twilio retries a webhook only as the URL's fragment allows, never leaves a silent stream by itself, and takes 850 ms to change a stream. Only a local cluster can reach its REST API.
 
 mod balancer;
 mod carrier;

@@ -1,4 +1,14 @@
 //! Relates the clocks of a call's gateways, which the log echoes, to the caller's.
+//!
+//! Agent audio counts when it reaches the caller, and speech when it reaches the gateway's socket. Frames that arrive together count as speech only as fast as real time.
+//! A takeover's cancellation is timed from the client's resume.
+//!
+//! On a carrier leg, two times are known only within bounds:
+//!
+//! | Time | Recorded | Other bound |
+//! |---|---|---|
+//! | A Twilio agent frame that other input followed before it was read | The kernel's timestamp, which TCP takes from the newest unread segment | When the socket was last known to be empty |
+//! | A caller frame whose write ended over 1 ms after the clock reading | That reading | The end of the write |
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,13 @@
 //! Delay between the carrier and a gateway, which the RTP timestamps of its packets prove.
+//!
+//! These rules apply over SIP, if the gateways are not on a loopback address or the workload has a `[carrier_network]`. Otherwise only the first does, and to
+//! one frame, which a pause can hold between the gateway's fence and its write. What they do not explain is a violation.
+//!
+//! | Key | Evidence |
+//! |---|---|
+//! | `frames_held_in_transit` | A gateway gives a packet a new RTP timestamp if it is 60 ms late. So a packet that arrives later than that, against the stream's fastest one, was held for the excess. It is judged at the time before that hold. A gap that held or lost packets explain is no restart |
+//! | `speech_held_in_transit` | A start is judged earlier by the delay of the newest frame that the gateway had read, if it read one in the last 120 ms. A barge-in is judged later by its delay, if the gateway was still reading earlier frames or kept sending. The gateway's own pauses, and at least 60 ms, are subtracted from each delay |
+//! | `frames_lost_in_network` | The log has a gap that is not the gateway's own loss, or they are a call's first or last 500 ms. Its machine also received fewer packets than the generators sent to it, by at least all such frames. Losses within a leg are reconciled first, and those at its ends with the remainder. Received means read by the gateway, dropped by the kernel or sent to a closed port. This needs a `--monitor` on that machine, and no restart of its gateways. The simulation knows each lost packet, and excuses only those |
 
 use std::ops::Range;
 use std::time::Duration;

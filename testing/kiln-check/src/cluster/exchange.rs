@@ -2,6 +2,11 @@
 //!
 //! The first shard publishes the parts of new packs in numbered catalogs. Every shard publishes a
 //! progress marker, which says how many parts of each pack it has read.
+//!
+//! | Who | Archive requests a second |
+//! |---|---|
+//! | Shard 0 | One listing; two reads for each new pack's index; one write of a catalog of their parts; one read of each shard's progress marker; one deletion for each pack and catalog that every marker has passed |
+//! | Every shard | Two catalog reads; one marker write; one range read for each part of its own calls (a call has one every `log.replica.part_interval_ms`); one manifest read for each ended call that is not checked yet |
 
 use kiln_archive::{Archive, AudioPart, Error};
 use kiln_protocol::CallId;

@@ -1,4 +1,15 @@
 //! Checks the calls of a running cluster as they end, on background threads.
+//!
+//! A call can commit requests after its line has closed, so the checker waits for each
+//! log to close. Failed reads are retried. Each timeout but the last makes the run invalid.
+//!
+//! | Wait | Timeout | Then |
+//! |---|---|---|
+//! | The transport releases every call | 60 s after the last phase | Its calls are unchecked |
+//! | A log closes | 75 s after the load or the last checked call, up to 285 s | It is checked as it is, and the run is valid if it shows the end of the call |
+//! | The logs can be read | 15 s more, or up to 300 s while a call is checked every 15 s | The other calls are unchecked |
+//! | The ledger can be read | 60 s | Only the logs' violations are reported |
+//! | Shard 0 waits for the other shards | 30 s | Packs remain in the archive |
 
 mod digests;
 mod exchange;
