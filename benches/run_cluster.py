@@ -8,8 +8,8 @@ on all hosts at once, with the same arguments except for `--host`:
         --generators n o -- --workload workloads/silent-zone-loss.toml --calls 1000 --transport sip
 
 Each host starts its share of the cluster, and from the Unix time TIME plays its callers, applies
-its faults and measures itself. It leaves at most 250 kB in OUTPUT. The options after `--` go to
-`kiln bench`. When every host has finished:
+its faults and measures itself. Call histories and node output fill OUTPUT up to `--output-bytes`.
+The options after `--` go to `kiln bench`. When every host has finished:
 
     run_cluster.py stop           # on every host: kills its processes and deletes its data
     run_cluster.py merge FILES    # FILES holds every host's OUTPUT, each in a subdirectory
@@ -56,7 +56,6 @@ PREPARATION_S = 15
 START_TIMEOUT_S = 45
 SUPERVISOR_PID_PATTERN = "data/run/supervisor-*.pid"
 STATUS_INTERVAL_S = 5
-MAX_OUTPUT_BYTES = 250_000
 MAX_LOG_BYTES = 200_000
 # The histories that `kiln bench --dump` writes of calls without a violation or a drop.
 MINOR_HISTORY_KEYS = ("cut_off", "slow_reply", "stutter", "unpaid")
@@ -286,12 +285,12 @@ def sample_statuses(options: argparse.Namespace, monitor: subprocess.Popen[bytes
 
 
 def save_texts(options: argparse.Namespace, name: str, texts: dict[str, bytes]) -> None:
-    """Writes as many of `texts` to `name` as fit in `MAX_OUTPUT_BYTES`, from the first on."""
+    """Writes as many of `texts` to `name` as fit in `--output-bytes`, from the first on."""
     used_bytes = sum(path.stat().st_size for path in options.output.iterdir())
     parts = [f"==> {title} <==\n".encode() + text for title, text in texts.items() if text]
     while parts:
         compressed = lzma.compress(b"\n".join(parts))
-        if used_bytes + len(compressed) <= MAX_OUTPUT_BYTES:
+        if used_bytes + len(compressed) <= options.output_bytes:
             (options.output / name).write_bytes(compressed)
             return
         parts = parts[: len(parts) // 2]
@@ -386,6 +385,7 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument("--host", required=True, help="this host's name in the lists")
     run.add_argument("--start-at", type=int, required=True, help="at least a minute ahead")
     run.add_argument("--output", type=Path, required=True)
+    run.add_argument("--output-bytes", type=int, default=5_000_000, help="default: %(default)s")
     run.add_argument("--calls", type=int, required=True, help="the rated capacity")
     run.add_argument("--tls", type=Path, required=True)
     for role in ROLES:

@@ -289,6 +289,6 @@ impl TurnMetrics {
     }
 }
 
-fn get_window_index(time: Duration) -> u64 {
+pub(crate) fn get_window_index(time: Duration) -> u64 {
     time.as_secs() / WINDOW.as_secs()
 }

@@ -1,5 +1,7 @@
 //! The workload's `[overflow]` table, and the counts of people.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use kiln_cluster::Override;
 use kiln_models::LogNormal;
@@ -104,6 +106,10 @@ define_mergeable! {
     pub struct PeopleMetrics {
         /// The counts.
         pub counts: PeopleCounts,
+        /// The people who have each sequence of outcomes, such as `refused > promised > admitted`.
+        pub histories: BTreeMap<String, u64>,
+        /// The count of each outcome, by the index of its window in the run.
+        pub outcome_series: BTreeMap<u64, BTreeMap<String, u64>>,
         /// From joining the queue to admission from it.
         pub queue_wait: LatencyHistogram,
         /// From a callback's promise to its first ring.

@@ -21,6 +21,7 @@ use self::waiting::{DetachedLine, Person, Promises};
 use self::wheel::TimerWheel;
 use crate::caller::Persona;
 use crate::metrics::{Metrics, TurnLabels};
+use crate::outcome::Outcome;
 use crate::schedule::{Schedule, get_length, intersect};
 use crate::session::{FinishedCall, Session, SessionSettings};
 use crate::shedding;
@@ -359,12 +360,13 @@ impl Generator {
             return;
         };
         let (time, persona) = (event.time - self.start, *persona);
-        let person = Person { identity, persona };
+        let mut person = Person { identity, persona };
         if let Answered(call_id) = event.kind {
             (self.metrics.admission).record(time.saturating_sub(dial_time));
             return self.start_session(event.call, call_id, time, person, transport);
         }
         self.metrics.calls.refused += 1;
+        (person.identity.history).record_outcome(Outcome::Refused, time, &mut self.metrics.people);
         self.metrics.refusal.record(time.saturating_sub(dial_time));
         if let Diverted = event.kind {
             return self.start_waiting(event.call, time, person, false);
@@ -398,6 +400,7 @@ impl Generator {
         self.outputs.push_back(GeneratorOutput::Admitted(call_id));
         self.metrics.calls.admitted += 1;
         identity.record_admission(&mut self.metrics.people.counts);
+        (identity.history).record_outcome(Outcome::Admitted, time, &mut self.metrics.people);
         let settings = SessionSettings {
             key,
             call_id,
@@ -502,7 +505,7 @@ impl Generator {
         transport: &mut (impl Transport + ?Sized),
     ) -> Option<(Person, EndReason)> {
         let CallState::Active {
-            identity,
+            mut identity,
             mut session,
             ..
         } = self.calls.replace_state(key, CallState::Vacant)
@@ -528,6 +531,13 @@ impl Generator {
         counts.shed += u64::from(reason == EndReason::Shed);
         counts.silence_timeouts += u64::from(reason == EndReason::SilenceTimeout);
         counts.trunk_failures += u64::from(reason == EndReason::TrunkFailure);
+        let failure = match reason {
+            EndReason::Shed => Some(Outcome::Shed),
+            _ => reason.is_platform_failure().then_some(Outcome::Dropped),
+        };
+        if let Some(outcome) = failure {
+            (identity.history).record_outcome(outcome, time, &mut self.metrics.people);
+        }
 
         let (persona, closing_session) = session.close(reason);
         self.calls

@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 
 use super::{GeneratorSettings, Shard};
 use crate::caller::{Persona, PersonaSettings, ReplyLengths};
+use crate::outcome::OutcomeHistory;
 use crate::overflow::{MAX_ATTEMPT_COUNT, PeopleCounts};
 use crate::random::{convert_ms, derive_rng, derive_seed, draw_poisson_gap};
 use crate::schedule::{Load, Schedule};
@@ -32,6 +33,7 @@ pub(super) struct Identity {
     slot: Option<(u64, u64)>,
     redial_rng: SmallRng,
     pub overflow_rng: SmallRng,
+    pub history: OutcomeHistory,
     attempt_count: u32,
     is_served: bool,
     /// The person counts as settled or as unsettled.
@@ -247,6 +249,7 @@ impl Population {
             slot,
             redial_rng: derive_rng(seed, "redial", 0),
             overflow_rng: derive_rng(seed, "overflow", 0),
+            history: OutcomeHistory::default(),
             attempt_count: 0,
             is_served: false,
             is_counted: false,

@@ -13,6 +13,7 @@ use super::population::Identity;
 use super::{FrameTimer, Generator};
 use crate::FRAME_DURATION;
 use crate::caller::Persona;
+use crate::outcome::Outcome;
 use crate::transport::{CallKey, Disconnection, Transport, TransportEvent, TransportEventKind};
 
 /// From the end of a request to the key.
@@ -216,10 +217,16 @@ impl Generator {
         self.calls.remove(event.call);
         let number = call.person.identity.caller_number.clone();
         let promised_at = match call.promise {
-            Promise::None => return self.end_attempt(time, call.person, true),
+            Promise::None => {
+                if time < self.schedule.get_end() {
+                    (call.person.identity.history).record_outcome(Outcome::Abandoned, time, people);
+                }
+                return self.end_attempt(time, call.person, true);
+            }
             Promise::Earlier => None,
             Promise::New(promised_at) => {
                 people.counts.callbacks_promised += 1;
+                (call.person.identity.history).record_outcome(Outcome::Promised, time, people);
                 call.person.identity.record_settlement(&mut people.counts);
                 self.promises
                     .unrung_promises

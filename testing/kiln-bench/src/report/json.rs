@@ -147,6 +147,8 @@ impl Report {
         let decided_count = people.counts.settled + people.counts.unsettled;
         report["people"]["settled_rate"] =
             json!(divide_counts(people.counts.settled, decided_count));
+        let histories = people.histories.iter().filter(|(_, count)| **count > 0);
+        report["people_by_history"] = json!(BTreeMap::from_iter(histories));
         report["overflow"] = json!({
             "queue_wait_ms": describe_latency(&people.queue_wait),
             "callback_wait_ms": describe_latency(&people.callback_wait),
@@ -332,6 +334,11 @@ fn describe_run(run: &RunTotals) -> Value {
         window["stutter_count"] = json!(callers.stutter_series.get(index));
         window
     });
+    let outcome_series = callers.people.outcome_series.iter().map(|(index, counts)| {
+        let mut window = json!(counts);
+        window["start_s"] = json!(index * WINDOW.as_secs());
+        window
+    });
     json!({
         "seed": run.seed,
         "voice_to_voice_ms": describe_voice_to_voice(callers),
@@ -339,6 +346,7 @@ fn describe_run(run: &RunTotals) -> Value {
         "dropped": callers.calls.dropped,
         "violations": run.totals.violations.values().sum::<u64>(),
         "voice_to_voice_series": latency_series.collect::<Value>(),
+        "outcome_series": outcome_series.collect::<Value>(),
         "usage_series": run.series,
         "packet_deficits": run.packet_deficits,
     })

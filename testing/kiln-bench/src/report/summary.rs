@@ -132,6 +132,7 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
     }
     if json["calls"]["refused"] != 0 {
         write_row("People", &json["people"], &[])?;
+        write_row("  by history", &json["people_by_history"], &[])?;
     }
     write_row("Moved calls", &json["moved_calls"], &[])?;
     write_row("Payouts", &json["payouts"], &[])?;
