@@ -1,4 +1,4 @@
-"""Plots p90 latency against cut-offs from the CSV rows of kiln-call's measure_policy example.
+"""Plots p90 latency against cut-offs from a CSV file of figures that `measure_turns` printed.
 
 Usage: plot_turn_policy.py MEASUREMENTS.csv PLOT.svg. Requires matplotlib.
 """

@@ -403,7 +403,16 @@ impl Archive {
         match *self.backend {
             Backend::S3 { .. } => S3_RUNTIME.block_on(future),
             // Outside a Tokio runtime, `object_store` does file I/O on the calling thread.
-            _ => futures::executor::block_on(future),
+            Backend::Directory { .. } => futures::executor::block_on(future),
+            // It never waits, so it needs no executor, and the caller may be inside one.
+            Backend::Memory { .. } => {
+                let mut future = std::pin::pin!(future);
+                loop {
+                    if let Some(output) = futures::FutureExt::now_or_never(&mut future) {
+                        return output;
+                    }
+                }
+            }
         }
     }
 }

@@ -1,23 +1,34 @@
-//! One caller's calls, with this module in the controller's role.
+//! One caller's calls: turns become caller frames, and the log's records become events.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use kiln_agent::{AnyAgent, Speech, ToolCall, Toolbox};
-use kiln_consent::{MAX_REQUEST_COUNT, Script, Template, Verdict, decide_text};
-use kiln_protocol::dialogue::{
-    Action, ActionResult, ActionStatus, Ending, HeardReply, StepInput, TransferRequest, Trigger,
-};
-use kiln_protocol::worker::ToolStatus;
+use anyhow::{Result, bail};
+use kiln_agent::{AnyAgent, ToolCall, Toolbox};
+use kiln_call::{Settings, SpeculationMode, SynthesisMode};
+use kiln_call_host::{Host, RESPONSE_DELAY, build_prompts};
+use kiln_protocol::dialogue::{ActionStatus, Ending, TransferRequest};
+use kiln_protocol::frame::{CallerFrame, SILENCE};
+use kiln_protocol::record::{CloseReason, record::Kind};
+use kiln_protocol::{Audio, CallId, FRAME_DURATION, Timestamp};
 
 use crate::Turn;
+use crate::progress::Progress;
+use crate::stages::{CALLER_AUDIO, CALLER_WORD_FRAME_COUNT, TextStages, synthesize_prompt};
 
-pub(crate) const DEFAULT_DESK: &str = "default";
-/// Steps after one turn, past which the agent is taken to be in a loop.
-const MAX_STEP_COUNT: usize = 32;
-/// Attempts at an action with an unknown outcome, after which it is parked.
-const MAX_ATTEMPT_COUNT: usize = 3;
+pub(crate) use kiln_call::DEFAULT_DESK;
+
+const START_TIME: Timestamp = Timestamp::from_millis(100_000);
+/// Requests to the agent and its tools in one frame, past which it is taken to be in a loop.
+const MAX_REQUEST_ROUND_COUNT: usize = 64;
+/// Exceeds the longest silence that a plan can allow, which is 10 minutes.
+const MAX_WAIT_FRAME_COUNT: u32 = 35_000;
+/// The silence before an answer to a request for consent, so that it cannot be the request's echo.
+const ECHO_FRAME_COUNT: u32 = 52;
+/// The call takes a word for heard only this long after the client has played it.
+const LINE_DELAY_FRAME_COUNT: u32 = 2;
+/// The audio that `[gap]` loses, which is long enough to hide a phrase.
+const GAP_FRAME_COUNT: u32 = 30;
 
 /// Something that happened in a conversation.
 #[derive(Debug, Clone, PartialEq)]
@@ -50,36 +61,13 @@ impl std::fmt::Display for Event {
     }
 }
 
-/// A request for consent that has no outcome yet.
-struct OpenRequest {
-    action: Action,
-    notification: Option<Action>,
-    script: Script,
-    /// The approval and the turns since. The hold is running if there are any.
-    turns: Vec<String>,
-}
-
-/// The state that a redial resets.
-#[derive(Default)]
-struct Call {
-    /// The next step's input so far.
-    input: StepInput,
-    request: Option<OpenRequest>,
-    request_count: u32,
-    ending: Ending,
-    closing_actions: Vec<Action>,
-    /// The input of the last step, if its plan is provisional.
-    held_input: Option<StepInput>,
-}
-
 /// A text conversation with an agent.
+///
+/// Each method returns when the agent's last reply is committed, but before it has played, because
+/// the next turn may interrupt it.
 pub struct Conversation {
-    agent: AnyAgent,
-    toolbox: Toolbox,
-    caller_number: String,
-    call: Call,
-    /// The business keys that were released and not rejected.
-    released_keys: Vec<String>,
+    host: Host<TextStages>,
+    progress: Progress,
     /// Everything that has happened, in order.
     pub events: Vec<Event>,
     /// The labels of the plans so far.
@@ -91,109 +79,125 @@ pub struct Conversation {
     pub(crate) call_start_index: usize,
 }
 
+/// Opens a call, and runs it to the start of the greeting.
+fn open_call(agent: AnyAgent, toolbox: Toolbox, caller_number: &str) -> Host<TextStages> {
+    let settings = Settings {
+        // A speculative step would cost the agent's model a request, and save no real time.
+        speculation: SpeculationMode::Off,
+        synthesis: SynthesisMode::WholeReply,
+        // No reply is late, so fillers would only cover the hold.
+        filler_delay_ms: 600_000,
+        ..Settings::default()
+    };
+    let mut host = Host::new(
+        CallId::new(1, 0, rand::random()),
+        caller_number,
+        settings,
+        build_prompts(agent.get_prompts(), &mut synthesize_prompt),
+        TextStages::new(agent, toolbox),
+        START_TIME,
+    );
+    (host.sync_delay, host.sequence_delay) = (Duration::ZERO, Duration::ZERO);
+    host.downlink_delay = Duration::ZERO;
+    host.submit_frame(START_TIME, SILENCE, 0, 0);
+    host.run_until(START_TIME);
+    host
+}
+
 impl Conversation {
-    /// Starts a call from `caller_number`, and plays the greeting.
+    /// Starts a call from `caller_number`, which begins with the greeting.
     pub fn start(agent: AnyAgent, toolbox: Toolbox, caller_number: &str) -> Self {
         let mut conversation = Self {
-            agent,
-            toolbox,
-            caller_number: caller_number.into(),
-            call: Call::default(),
-            released_keys: Vec::new(),
+            host: open_call(agent, toolbox, caller_number),
+            progress: Progress::default(),
             events: Vec::new(),
             labels: BTreeMap::new(),
             cancelled_keys: Vec::new(),
-            call_count: 0,
+            call_count: 1,
             call_start_index: 0,
         };
-        conversation.start_call();
+        conversation.read_records();
         conversation
     }
 
     /// Returns how the call has ended. After that, only [`Turn::Redial`] has an effect.
     pub fn get_ending(&self) -> Ending {
-        self.call.ending
+        match self.host.end_requests.last() {
+            None => Ending::Continue,
+            Some((_, CloseReason::AgentHungUp)) => Ending::HangUp,
+            Some(_) => Ending::Transfer,
+        }
     }
 
     pub(crate) fn get_caller_number(&self) -> &str {
-        &self.caller_number
+        self.host.call.get_caller_number()
     }
 
     /// Returns whether the caller has approved an action and can still withdraw.
     pub fn is_in_hold(&self) -> bool {
-        self.call
-            .request
-            .as_ref()
-            .is_some_and(|request| !request.turns.is_empty())
+        !self.progress.held_action_ids.is_empty()
     }
 
     /// Plays `turn`, and every step and tool that follows from it. A hold stays open.
     /// An interruption of a hold's announcement is a turn in that hold.
     pub async fn play_turn(&mut self, mut turn: &Turn) -> Result<()> {
+        let mut heard_word_count = u32::MAX;
         if self.continues_held_turn(turn) {
-            return self.continue_held_turn(turn).await;
-        } else if !matches!(turn, Turn::InHold(_) | Turn::Interruption(..)) {
-            self.finish_hold().await?;
+            if let Turn::InHold(_) = turn {
+                heard_word_count = 0;
+            }
+        } else {
+            if !matches!(turn, Turn::InHold(_) | Turn::Interruption(..)) {
+                self.finish_hold().await?;
+            }
+            self.finish_held_turn().await?;
         }
-        self.finish_held_turn().await?;
+        let mut has_gap = false;
         loop {
-            let input = &mut self.call.input;
             turn = match turn {
                 Turn::InHold(inner) => inner,
                 Turn::Fragment(inner) => {
-                    input.has_gap = true;
-                    input
-                        .heard
-                        .iter_mut()
-                        .for_each(|reply| reply.word_count_before_turn = 0);
+                    has_gap = true;
                     inner
                 }
                 Turn::Interruption(word_count, inner) => {
-                    if let Some(reply) = input.heard.last_mut() {
-                        reply.heard_word_count = reply.heard_word_count.min(*word_count);
-                        reply.word_count_before_turn = reply.heard_word_count;
-                    }
+                    heard_word_count = heard_word_count.min(*word_count);
                     inner
                 }
                 _ => break,
             };
         }
+        self.listen_to_reply(heard_word_count).await?;
         match turn {
-            Turn::Redial | Turn::RedialFrom(_) => {
-                let parked_request = self
-                    .call
-                    .request
-                    .take_if(|request| !request.turns.is_empty());
-                if let Some(notification) = parked_request.and_then(|request| request.notification)
+            Turn::Redial => self.redial(self.get_caller_number().into()).await,
+            Turn::RedialFrom(number) => self.redial(number.clone()).await,
+            _ if self.is_line_closed() => Ok(()),
+            Turn::Speech(text) | Turn::Keys(text) => {
+                if heard_word_count == u32::MAX
+                    && self.host.call.is_consent_pending()
+                    && !self.is_in_hold()
                 {
-                    self.run_action(&notification).await;
+                    self.send_frames(ECHO_FRAME_COUNT, SILENCE, 0, 0).await?;
                 }
-                self.finish_call().await?;
-                if let Turn::RedialFrom(number) = turn {
-                    self.caller_number.clone_from(number);
-                }
-                self.start_call();
+                let gap_frame_count = GAP_FRAME_COUNT * u32::from(has_gap);
+                self.send_frames(gap_frame_count, SILENCE, CallerFrame::LOST, 0)
+                    .await?;
+                self.send_turn(text, matches!(turn, Turn::Keys(_))).await
             }
-            _ if self.call.ending != Ending::Continue => {}
-            Turn::Speech(transcript) => self.answer_turn(Trigger::Speech, transcript).await?,
-            Turn::Keys(keys) => self.answer_turn(Trigger::Keypad, keys).await?,
-            _ if self.is_in_hold() => self.finish_hold().await?,
-            _ => match self.call.request.take() {
-                Some(request) => self.play_request(String::new(), request),
-                None => self.play_text(self.agent.get_prompts().still_there.clone(), true),
-            },
+            _ if self.is_in_hold() => self.finish_hold().await,
+            _ => {
+                let event_count = self.events.len();
+                self.wait_for_reply(|this| this.events.len() > event_count)
+                    .await
+            }
         }
-        self.call.input.has_gap = false;
-        Ok(())
     }
 
     /// Returns whether `turn` is speech that begins during a provisional reply.
     pub(crate) fn continues_held_turn(&self, turn: &Turn) -> bool {
-        let reply_word_count =
-            (self.call.input.heard.last()).map_or(0, |reply| reply.heard_word_count);
-        self.call.held_input.is_some()
+        self.progress.is_turn_held
             && match turn {
-                Turn::Interruption(word_count, _) if *word_count >= reply_word_count => false,
+                Turn::Interruption(count, _) if *count >= self.progress.get_word_count() => false,
                 Turn::InHold(inner) | Turn::Interruption(_, inner) => {
                     matches!(**inner, Turn::Speech(_))
                 }
@@ -201,298 +205,156 @@ impl Conversation {
             }
     }
 
-    async fn continue_held_turn(&mut self, turn: &Turn) -> Result<()> {
-        if let Turn::InHold(inner) | Turn::Interruption(_, inner) = turn
-            && let Turn::Speech(text) = &**inner
-            && let Some(input) = self.call.held_input.take()
-        {
-            let text = format!("{} {text}", input.transcript);
-            self.call.input = input;
-            self.answer_turn(Trigger::Speech, &text).await?;
-            self.call.input.has_gap = false;
-        }
-        Ok(())
-    }
-
-    /// Runs the step that follows a provisional reply, if one has just played.
+    /// Runs the step that follows a provisional reply, if that is the last one.
     pub async fn finish_held_turn(&mut self) -> Result<()> {
-        match self.call.held_input.take() {
-            Some(_) => self.run_steps(Trigger::ActionResult, "").await,
-            None => Ok(()),
-        }
+        self.wait_for_reply(|this| !this.progress.is_turn_held)
+            .await
     }
 
     /// Ends the hold, if one is running, and runs its action.
     pub async fn finish_hold(&mut self) -> Result<()> {
         self.finish_held_turn().await?;
-        if let Some(request) = self
-            .call
-            .request
-            .take_if(|request| !request.turns.is_empty())
-        {
-            self.resolve_request(request, true).await;
-            self.run_steps(Trigger::ActionResult, "").await?;
-        }
-        Ok(())
+        self.wait_for_reply(|this| !this.is_in_hold()).await
     }
 
-    /// Ends the hold, if one is running, and runs the closing actions of the last step.
+    /// Ends the hold, if one is running, hangs up after the last reply, and runs the closing step and actions.
     pub async fn finish_call(&mut self) -> Result<()> {
         self.finish_hold().await?;
-        for action in std::mem::take(&mut self.call.closing_actions) {
-            self.run_action(&action).await;
-        }
-        Ok(())
+        self.listen_to_reply(u32::MAX).await?;
+        self.hang_up().await
     }
 
-    fn start_call(&mut self) {
-        self.call = Call::default();
+    async fn redial(&mut self, caller_number: String) -> Result<()> {
+        self.hang_up().await?;
+        let stages = &self.host.stages;
+        let mut host = open_call(stages.agent.clone(), stages.toolbox.clone(), &caller_number);
+        std::mem::swap(&mut host.archive, &mut self.host.archive);
+        (self.host, self.progress) = (host, Progress::default());
         (self.call_count, self.call_start_index) = (self.call_count + 1, self.events.len());
-        self.call
-            .input
-            .caller_number
-            .clone_from(&self.caller_number);
-        self.play_text(self.agent.get_prompts().greeting.clone(), true);
-    }
-
-    async fn answer_turn(&mut self, trigger: Trigger, text: &str) -> Result<()> {
-        let transcript = text.trim_end_matches('?');
-        self.call.input.is_question = (transcript != text).then_some(true);
-        self.events.push(Event::Caller(transcript.into()));
-        let backchannels = &self.agent.get_prompts().word_lists.backchannels;
-        let words = Vec::from_iter(transcript.split(' '));
-        if words
-            .iter()
-            .all(|word| backchannels.iter().any(|backchannel| backchannel == word))
-            && !words
-                .windows(2)
-                .any(|pair| kiln_protocol::is_negative_hum(pair[0], pair[1]))
-        {
-            return Ok(());
-        }
-        let Some(mut request) = self.call.request.take() else {
-            return self.run_steps(trigger, transcript).await;
-        };
-        request.turns.push(text.into());
-        let turns: Vec<&str> = request.turns.iter().map(String::as_str).collect();
-        let input = &self.call.input;
-        let question_word_count = request.script.render_request(false).question_word_count;
-        let is_early = turns.len() == 1
-            && input.heard.last().is_some_and(|reply| {
-                reply.heard_word_count + question_word_count < reply.text.split(' ').count() as u32
-            });
-        match decide_text(&request.script, &turns) {
-            Verdict::Approved if input.has_gap || is_early => {
-                self.play_request(String::new(), request)
-            }
-            Verdict::Approved => {
-                let template = if turns.len() == 1 {
-                    Template::Announcement
-                } else {
-                    Template::Acknowledgement
-                };
-                self.call.input.heard.clear();
-                self.play_text(request.script.render(template), false);
-                self.call.request = Some(request);
-            }
-            Verdict::Refused => {
-                self.call.input.heard.clear();
-                self.resolve_request(request, false).await;
-                self.run_steps(Trigger::ActionResult, transcript).await?;
-            }
-            Verdict::Other => {
-                self.call
-                    .input
-                    .results
-                    .push(build_result(&request.action, ActionStatus::Withdrawn));
-                self.run_steps(trigger, transcript).await?;
-            }
-            _ => self.play_request(String::new(), request),
-        }
+        self.read_records();
         Ok(())
     }
 
-    /// Runs a step, and further steps for as long as they have results to report.
-    async fn run_steps(&mut self, mut trigger: Trigger, mut transcript: &str) -> Result<()> {
-        for _ in 0..MAX_STEP_COUNT {
-            let input = StepInput {
-                transcript: transcript.into(),
-                trigger: trigger.into(),
-                ..self.call.input.clone()
-            };
-            self.call.input.results.clear();
-            (self.call.input.is_question, self.call.input.has_gap) = (None, false);
-            if trigger != Trigger::ActionResult {
-                self.call.input.heard.clear();
-            }
-            if !self.run_step(input).await? || self.call.ending != Ending::Continue {
+    async fn hang_up(&mut self) -> Result<()> {
+        let host = &mut self.host;
+        let reason = (host.end_requests.last()).map_or(CloseReason::CallerHungUp, |end| end.1);
+        host.call.handle_close(reason, &mut host.context);
+        for _ in 0..MAX_WAIT_FRAME_COUNT {
+            self.run_until(self.host.context.now + FRAME_DURATION)
+                .await?;
+            if self.host.close_reason.is_some() {
                 return Ok(());
             }
-            (trigger, transcript) = (Trigger::ActionResult, "");
         }
-        bail!("the agent ran {MAX_STEP_COUNT} steps without waiting for the caller")
+        bail!("the call's log is open {MAX_WAIT_FRAME_COUNT} frames after the hang-up")
     }
 
-    /// Returns whether a result needs another step.
-    async fn run_step(&mut self, input: StepInput) -> Result<bool> {
-        let (sender, receiver) = mpsc::channel();
-        let mut speech = Speech::new("", move |words| drop(sender.send(words)));
-        let (last_words, plan) = self.agent.run_step(&input, &mut speech).await?;
-        self.call.held_input = plan.is_provisional().then(|| input.clone());
-        let outcomes = input
-            .results
-            .into_iter()
-            .filter_map(|result| result.spoken_text);
-        let reply = outcomes
-            .chain(receiver.try_iter())
-            .chain([last_words])
-            .collect::<Vec<_>>()
-            .join(" ");
-        (self.call.ending, self.call.input.state) = (plan.ending(), plan.next_state);
-        self.call.input.state_version = plan.agent_version.or(input.state_version);
-        self.labels.extend(plan.labels);
-        self.call.closing_actions = plan.closing_actions;
-        let mut has_result = false;
-        if let Some(consent) = plan.consent {
-            ensure!(
-                self.call.ending == Ending::Continue,
-                "a reply that asks for consent must not end the call"
-            );
-            let script = Script::new(&consent)?;
-            has_result = consent.is_refused();
-            let request = OpenRequest {
-                action: consent.action,
-                notification: consent.notification,
-                script,
-                turns: Vec::new(),
-            };
-            if has_result {
-                self.cancelled_keys
-                    .push(request.action.business_key().into());
-                self.play_text(reply, false);
-                self.resolve_request(request, false).await;
+    fn is_line_closed(&self) -> bool {
+        !self.host.end_requests.is_empty() || self.host.call.is_line_closed()
+    }
+
+    /// Says or keys the words of `text`, and waits for the reply unless they are a backchannel.
+    async fn send_turn(&mut self, text: &str, is_keypad: bool) -> Result<()> {
+        self.events
+            .push(Event::Caller(text.trim_end_matches('?').into()));
+        for word in text.split(' ') {
+            if is_keypad {
+                self.send_frames(1, SILENCE, 0, word.as_bytes()[0]).await?;
             } else {
-                self.play_request(reply, request);
+                self.host
+                    .stages
+                    .add_caller_word(word, self.host.frames.len() as u32);
+                self.send_frames(CALLER_WORD_FRAME_COUNT, CALLER_AUDIO, 0, 0)
+                    .await?;
             }
-        } else if !reply.trim().is_empty() {
-            self.play_text(reply, false);
         }
-        if self.call.ending == Ending::Transfer {
-            self.events
-                .extend(plan.transfer.map(|request| Event::Transfer(*request)));
-        }
-        for action in &plan.actions {
-            let result = if action.needs_sequence() {
-                self.release_action(action).await
-            } else {
-                self.run_action(action).await
-            };
-            self.call.input.results.push(result);
-            has_result |= !action.is_background();
-        }
-        Ok(has_result && self.call.request.is_none())
+        let end_frame = self.host.frames.len() as u32;
+        self.wait_for_reply(|this| this.progress.answered_end_frame >= end_frame)
+            .await
     }
 
-    fn play_request(&mut self, preface: String, mut request: OpenRequest) {
-        self.call.request_count += 1;
-        if self.call.request_count > MAX_REQUEST_COUNT {
-            self.call.ending = Ending::Transfer;
-            return self.play_text(request.script.render(Template::Transfer), false);
-        }
-        self.play_text(
-            format!("{preface} {}", request.script.render_request(false).text),
-            false,
-        );
-        request.turns.clear();
-        self.call.request = Some(request);
+    /// Waits until the caller has heard `word_count` words of the last reply, or all of it.
+    async fn listen_to_reply(&mut self, word_count: u32) -> Result<()> {
+        let word_count = word_count.min(self.progress.get_word_count());
+        self.wait_until(|this| {
+            let played = this.host.played_frames.last().map(|frame| frame.position);
+            this.progress.count_heard_words(played.unwrap_or_default()) >= word_count
+        })
+        .await?;
+        self.send_frames(LINE_DELAY_FRAME_COUNT, SILENCE, 0, 0)
+            .await
     }
 
-    /// Queues the result of a request that the caller approved or refused.
-    async fn resolve_request(
-        &mut self,
-        OpenRequest { action, script, .. }: OpenRequest,
-        is_approved: bool,
-    ) {
-        let mut result = if is_approved || self.is_released(&action) {
-            self.release_action(&action).await
-        } else {
-            build_result(&action, ActionStatus::Refused)
-        };
-        result.spoken_text = script.render_outcome(result.status(), &result.body);
-        self.call.input.results.push(result);
-        self.call.request_count = 0;
+    /// Waits until `condition` holds, and then for the end of the call if the reply announces it.
+    async fn wait_for_reply(&mut self, condition: impl Fn(&Self) -> bool) -> Result<()> {
+        self.wait_until(condition).await?;
+        self.wait_until(|this| !this.progress.is_ending_due).await
     }
 
-    fn is_released(&self, action: &Action) -> bool {
-        self.released_keys
-            .iter()
-            .any(|key| key == action.business_key())
-    }
-
-    /// Runs `action`, unless its business key has been released.
-    async fn release_action(&mut self, action: &Action) -> ActionResult {
-        if self.is_released(action) {
-            return build_result(action, ActionStatus::Duplicate);
-        }
-        let result = self.run_action(action).await;
-        if result.status() != ActionStatus::Rejected {
-            self.released_keys.push(action.business_key().into());
-        }
-        result
-    }
-
-    async fn run_action(&mut self, action: &Action) -> ActionResult {
-        let key = action
-            .idempotency_key
-            .as_ref()
-            .or(action.business_key.as_ref());
-        let call = ToolCall {
-            tool: action.tool.clone(),
-            arguments: action.arguments.clone(),
-            idempotency_key: key
-                .cloned()
-                .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
-            ..Default::default()
-        };
-        let mut result = build_result(action, ActionStatus::Parked);
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let response = self.toolbox.invoke(call.clone()).await;
-            match response.status() {
-                ToolStatus::Retry => continue,
-                ToolStatus::Succeeded => result.set_status(ActionStatus::Succeeded),
-                ToolStatus::Rejected => result.set_status(ActionStatus::Rejected),
-                ToolStatus::NeedsOperator => {}
+    /// Sends silence until `condition` holds or the line closes.
+    async fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Result<()> {
+        for _ in 0..MAX_WAIT_FRAME_COUNT {
+            if condition(self) || self.is_line_closed() {
+                return Ok(());
             }
-            result.body = response.body;
-            break;
+            self.send_frames(1, SILENCE, 0, 0).await?;
         }
-        self.events.push(Event::Tool(call, result.status()));
-        result
+        bail!("the call made no progress in {MAX_WAIT_FRAME_COUNT} frames of silence")
     }
 
-    fn play_text(&mut self, text: String, is_fixed_prompt: bool) {
-        let (text, heard) = (text.trim(), &mut self.call.input.heard);
-        if is_fixed_prompt {
-            heard
-                .iter_mut()
-                .for_each(|reply| reply.word_count_before_turn = 0);
+    async fn send_frames(&mut self, count: u32, audio: Audio, flags: u8, key: u8) -> Result<()> {
+        for _ in 0..count {
+            let time = START_TIME + FRAME_DURATION * self.host.frames.len() as u32;
+            let time = time.max(self.host.context.now);
+            self.host.submit_frame(time, audio, flags, key);
+            self.run_until(time).await?;
         }
-        let word_count = text.split_whitespace().count() as u32;
-        heard.push(HeardReply {
-            text: text.into(),
-            heard_word_count: word_count,
-            word_count_before_turn: word_count,
-            is_fixed_prompt: is_fixed_prompt.then_some(true),
-            ..Default::default()
-        });
-        self.events.push(Event::Agent(text.into()));
+        Ok(())
     }
-}
 
-fn build_result(action: &Action, status: ActionStatus) -> ActionResult {
-    ActionResult {
-        tool: action.tool.clone(),
-        status: status.into(),
-        ..Default::default()
+    /// Runs the call to `time`, and on for as long as it has requests for its workers.
+    async fn run_until(&mut self, mut time: Timestamp) -> Result<()> {
+        let mut result = Ok(());
+        for _ in 0..MAX_REQUEST_ROUND_COUNT {
+            self.host.run_until(time);
+            self.read_records();
+            if let Some(cause) = self.progress.failure_cause.take() {
+                bail!("the call cannot continue: {cause}");
+            }
+            if self.host.stages.is_idle() {
+                return result;
+            }
+            result = result.and(self.host.stages.serve_requests(&mut self.events).await);
+            self.host.run_until(time);
+            time += RESPONSE_DELAY;
+        }
+        bail!(
+            "the agent ran {MAX_REQUEST_ROUND_COUNT} steps and tools without waiting for the caller"
+        )
+    }
+
+    fn read_records(&mut self) {
+        for (_, record) in &self.host.records[self.progress.record_count..] {
+            self.progress.apply_record(record);
+            match &record.kind {
+                Some(Kind::SegmentStarted(segment)) if segment.is_fixed_prompt => {
+                    self.events.push(Event::Agent(segment.text.clone()))
+                }
+                Some(Kind::StepCommitted(step)) => {
+                    let plan = &step.plan;
+                    if !step.reply.is_empty() && record.call_age_ms.is_none() {
+                        self.events.push(Event::Agent(step.reply.clone()));
+                    }
+                    if let (Ending::Transfer, Some(request)) = (plan.ending(), &plan.transfer) {
+                        self.events.push(Event::Transfer((**request).clone()));
+                    }
+                    self.labels.extend(plan.labels.clone());
+                    let refusal = plan.consent.as_ref().filter(|consent| consent.is_refused());
+                    (self.cancelled_keys)
+                        .extend(refusal.map(|consent| consent.action.business_key().into()));
+                }
+                _ => {}
+            }
+        }
     }
 }

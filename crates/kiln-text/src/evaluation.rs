@@ -484,6 +484,39 @@ mod tests {
     }
 
     #[test]
+    fn agent_gets_the_heard_words_and_the_gap_that_a_turn_states() {
+        struct Echo;
+
+        impl Agent for Echo {
+            type State = ();
+
+            fn prompts(&self) -> Prompts {
+                Prompts::with_greeting("Hello, this is a greeting of eight words.")
+            }
+
+            fn build_reply(&self, _: &mut (), input: &StepInput) -> Reply {
+                let heard = &input.heard[0];
+                let (before_count, count) = (heard.word_count_before_turn, heard.heard_word_count);
+                Reply::new(format!("{before_count} {count} {}", input.has_gap))
+            }
+        }
+
+        for (turn, expected) in [
+            ("my long answer", "8 8 false"),
+            ("[after 1] my long answer", "1 1 false"),
+            ("[after 7] no", "7 7 false"),
+            ("[after 3] [key 1#]", "3 3 false"),
+            ("[gap] answer", "8 8 true"),
+        ] {
+            let mut conversation =
+                Conversation::start(AnyAgent::from_synchronous(Echo), Toolbox::default(), "");
+            futures::executor::block_on(conversation.play_turn(&turn.parse().unwrap())).unwrap();
+            let expected = Event::Agent(expected.into());
+            assert_eq!(conversation.events.last(), Some(&expected), "{turn}");
+        }
+    }
+
+    #[test]
     fn versioned_agent_does_not_migrate_its_own_state() {
         struct Counter;
 

@@ -1,11 +1,13 @@
 //! Runs an agent as text, without a cluster: the engine of `kiln chat` and `kiln eval`.
 //!
-//! The agent, its tools and the decision on consent are the real ones. Unless a turn says
-//! otherwise, every reply is heard in full and nothing is lost on the line.
+//! The agent, its tools and the call's state machine are the real ones, in virtual time. Unless a
+//! turn says otherwise, every reply is heard in full and nothing is lost on the line.
 
 mod caller;
 mod conversation;
 mod evaluation;
+mod progress;
+mod stages;
 mod turn;
 
 use kiln_agent::Toolbox;

@@ -12,6 +12,8 @@ use kiln_models::Profile;
 use kiln_protocol::node::Stage;
 use kiln_sim::{Coverage, Scenario, run_scenarios};
 
+const PAYOUT_COUNT_NAMES: [&str; 2] = ["payouts.approved", "payouts.paid"];
+
 /// Prints the figures of all seeds together.
 #[derive(Parser)]
 struct Arguments {
@@ -69,12 +71,18 @@ fn main() -> anyhow::Result<()> {
         for (name, count) in &outcome.measured_counts.0 {
             counts.add_count(name, *count);
         }
+        for name in PAYOUT_COUNT_NAMES {
+            counts.add_count(name, outcome.coverage.0.get(name).copied().unwrap_or(0));
+        }
         // The simulator's rule for progress expects callers after `fault_period`.
         for failure in (outcome.failures.iter()).filter(|failure| failure.check != "no_progress") {
             println!("seed {}: {failure}", outcome.seed);
         }
     });
     print_figures(&metrics);
+    let [approved_count, paid_count] =
+        PAYOUT_COUNT_NAMES.map(|name| counts.0.get(name).copied().unwrap_or(0));
+    println!("payouts: {approved_count} approved, {paid_count} paid");
     print_stages(&metrics, &counts, &profile, &arguments, &workload);
     Ok(())
 }

@@ -245,21 +245,28 @@ async fn run_conversation(seed: u64, definition: &Arc<Definition>) -> [usize; 5]
     ]
 }
 
-#[tokio::test]
-async fn random_intents_cause_no_wrong_consequence() {
+#[test]
+fn random_intents_cause_no_wrong_consequence() {
     let definitions = [
         Arc::clone(Definition::get_default()),
         load_definition(QUESTIONS).unwrap(),
     ];
-    let mut totals = [0; 5];
-    for seed in 0..CONVERSATION_COUNT {
-        for (total, count) in totals
-            .iter_mut()
-            .zip(run_conversation(seed, &definitions[seed as usize % 2]).await)
-        {
-            *total += count;
+    let thread_count = std::thread::available_parallelism().unwrap().get();
+    let totals = Mutex::new([0; 5]);
+    let run_seeds = async |first_seed| {
+        for seed in (first_seed..CONVERSATION_COUNT).step_by(thread_count) {
+            let counts = run_conversation(seed, &definitions[seed as usize % 2]).await;
+            for (total, count) in totals.lock().unwrap().iter_mut().zip(counts) {
+                *total += count;
+            }
         }
-    }
+    };
+    std::thread::scope(|scope| {
+        for first_seed in 0..thread_count as u64 {
+            scope.spawn(move || futures::executor::block_on(run_seeds(first_seed)));
+        }
+    });
+    let totals = totals.into_inner().unwrap();
     assert!(
         totals.iter().all(|total| *total >= 50),
         "too few consequences to test: {totals:?}"

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_call::Settings;
-use kiln_check::{CallObservation, FaultHistory, Findings, Transport, WordKind};
+use kiln_check::{CallObservation, FaultHistory, Findings, LoggedCall, Transport, WordKind};
 use kiln_claims::api::{LedgerEntry, LedgerEvent, Operation};
 use kiln_claims::system::Behavior;
 use kiln_models::script::{CallerWordFrame, ScriptEncoder, ScriptFrame, WordText};
@@ -12,8 +12,9 @@ use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::frame::{CallerFrame, SILENCE};
 use kiln_protocol::record::{CloseReason, StepCommitted, record::Kind};
 use kiln_protocol::worker::response;
-use kiln_protocol::{FRAME_DURATION, Timestamp};
+use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
 
+use crate::host::stages::{Stages, synthesize_prompts};
 use crate::host::{CALLER_NUMBER, Delivery, Host};
 
 const START_TIME: Timestamp = Timestamp::from_millis(100_000);
@@ -69,7 +70,14 @@ impl Session {
             payout_latency_ms: [900.0; 2],
             ..Default::default()
         };
-        let host = Host::new(settings, profile, claims, CALLER_NUMBER, seed, START_TIME);
+        let host = Host::new(
+            CallId::new(1, 0, seed.wrapping_mul(0x9E37_79B9_7F4A_7C15)),
+            CALLER_NUMBER,
+            settings,
+            synthesize_prompts(),
+            Stages::new(profile, claims, seed),
+            START_TIME,
+        );
         let observation = CallObservation::new(
             Transport::Ingest,
             CALLER_NUMBER,
@@ -374,7 +382,17 @@ impl Session {
             self.observation
                 .record_agent_frame(frame.time, &frame.word, Some(envelope));
         }
-        let log = host.build_log();
+        let mut log = LoggedCall {
+            call_id: host.call_id,
+            records: host
+                .records
+                .iter()
+                .map(|(_, record)| record.clone())
+                .collect(),
+            ..Default::default()
+        };
+        log.frames
+            .append_frames(&host.frames[..frame_count as usize]);
         let mut findings = Findings::default();
         findings.check_call(&self.observation, Some(&log), &FaultHistory::default());
         let report = findings.check_ledger(&host.stages.ledger);

@@ -1,22 +1,23 @@
 //! The simulated workers and the claims system behind one call.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use kiln_agent::{Agent, ToolCall};
+use kiln_agent::{Agent, ToolOutcome};
 use kiln_call::{Prompt, PromptKind, Prompts};
+use kiln_call_host::{build_prompts, select_prompt_text};
 use kiln_claims::KinrossAgent;
 use kiln_claims::api::{LedgerEntry, Request};
 use kiln_claims::system::{Admission, Behavior, ClaimsSystem};
 use kiln_claims::tools::{build_request, parse_response};
-use kiln_models::script::{AgentWordFrame, ScriptEncoder, ScriptFrame, WordText};
+use kiln_models::script::{AgentWordFrame, ScriptEncoder, ScriptFrame, WordText, decode_frame};
 use kiln_models::{Profile, SimulatedModel};
 use kiln_protocol::node::Stage;
-use kiln_protocol::worker::{Response, ToWorker, ToolRequest, response};
-use kiln_protocol::{CallId, ConnectionId, Timestamp};
-use kiln_worker::Worker;
+use kiln_protocol::worker::{self, Response, ToWorker, ToolRequest, request, response};
+use kiln_protocol::{Audio, ConnectionId, Timestamp};
+use kiln_worker::{Worker, build_tool_call};
 
-pub const MODEL_STAGES: [Stage; 4] = [
+const MODEL_STAGES: [Stage; 4] = [
     Stage::Asr,
     Stage::TurnDetector,
     Stage::Reasoning,
@@ -31,11 +32,9 @@ pub struct Stages {
     /// The requests for the tools of test agents, which succeed at once.
     pub test_requests: Vec<ToolRequest>,
     profile: Arc<Profile>,
-}
-
-pub enum ToolProgress {
-    Answered(response::Kind),
-    Running(Duration, Request),
+    /// The claims system's unfinished requests, by their end time and request id.
+    running_tools: BTreeMap<(Timestamp, u64), Request>,
+    tool_responses: Vec<Response>,
 }
 
 impl Stages {
@@ -58,6 +57,8 @@ impl Stages {
             ledger: Vec::new(),
             test_requests: Vec::new(),
             profile,
+            running_tools: BTreeMap::new(),
+            tool_responses: Vec::new(),
         }
     }
 
@@ -68,29 +69,76 @@ impl Stages {
         worker.handle_connected(CONNECTION);
     }
 
-    pub fn send_message(&mut self, stage: Stage, now: Timestamp, message: ToWorker) {
-        if let Some(worker) = self.workers.get_mut(stage as usize) {
-            worker.handle_message(
-                now,
-                CONNECTION,
-                ToWorker {
-                    clock_us: now.as_micros(),
-                    ..message
-                },
-            );
+    fn start_tool(&mut self, now: Timestamp, message: worker::Request) {
+        let request_id = message.request_id;
+        if let Some(request::Kind::Tool(request)) = &message.kind
+            && request.tool.starts_with("test_")
+        {
+            self.test_requests.push(request.clone());
+            let outcome = ToolOutcome::Succeeded(r#"{"reference": 77}"#.into());
+            return self.queue_tool_response(request_id, outcome);
+        }
+        let request = build_request(build_tool_call(message)).unwrap();
+        let (entry, admission) = self.claims.start_request(&request);
+        self.ledger.push(entry);
+        match admission {
+            Admission::Answered(answer) => {
+                self.queue_tool_response(request_id, parse_response(&request, &answer))
+            }
+            Admission::Running(latency) => {
+                self.running_tools
+                    .insert((now + latency, request_id), request);
+            }
         }
     }
 
-    pub fn get_deadline(&self) -> Timestamp {
+    fn finish_tools(&mut self, now: Timestamp) {
+        while let Some(entry) =
+            (self.running_tools.first_entry()).filter(|entry| entry.key().0 <= now)
+        {
+            let ((_, request_id), request) = entry.remove_entry();
+            let (entry, answer) = self.claims.finish_request(request.clone());
+            self.ledger.push(entry);
+            if let Some(answer) = answer {
+                self.queue_tool_response(request_id, parse_response(&request, &answer));
+            }
+        }
+    }
+
+    fn queue_tool_response(&mut self, request_id: u64, outcome: ToolOutcome) {
+        self.tool_responses.push(Response {
+            request_id,
+            kind: Some(response::Kind::Tool(outcome.into())),
+            ..Default::default()
+        });
+    }
+}
+
+impl kiln_call_host::Stages for Stages {
+    type WordFrame = AgentWordFrame;
+
+    fn send_message(&mut self, stage: Stage, now: Timestamp, mut message: ToWorker) {
+        message.clock_us = now.as_micros();
+        match self.workers.get_mut(stage as usize) {
+            Some(worker) => worker.handle_message(now, CONNECTION, message),
+            None => {
+                (message.requests.into_iter()).for_each(|request| self.start_tool(now, request))
+            }
+        }
+    }
+
+    fn get_deadline(&self) -> Timestamp {
         self.workers
             .iter()
             .filter_map(Worker::poll_timeout)
+            .chain(self.running_tools.keys().next().map(|key| key.0))
             .min()
             .unwrap_or(Timestamp::MAX)
     }
 
-    pub fn poll_responses(&mut self, now: Timestamp) -> Vec<Response> {
-        let mut responses = Vec::new();
+    fn poll_responses(&mut self, now: Timestamp) -> Vec<Response> {
+        self.finish_tools(now);
+        let mut responses = std::mem::take(&mut self.tool_responses);
         for worker in &mut self.workers {
             if worker
                 .poll_timeout()
@@ -105,61 +153,22 @@ impl Stages {
         responses
     }
 
-    pub fn start_tool(&mut self, call_id: CallId, request: ToolRequest) -> ToolProgress {
-        if request.tool.starts_with("test_") {
-            self.test_requests.push(request);
-            let outcome = kiln_agent::ToolOutcome::Succeeded(r#"{"reference": 77}"#.into());
-            return ToolProgress::Answered(response::Kind::Tool(outcome.into()));
+    fn decode_frame(audio: &Audio) -> AgentWordFrame {
+        match decode_frame(audio) {
+            ScriptFrame::Agent(word) => word,
+            frame => panic!("the client played {frame:?}, expected agent audio"),
         }
-        let ToolRequest {
-            tool,
-            arguments,
-            idempotency_key,
-            ..
-        } = request;
-        let request = build_request(ToolCall {
-            call_id: call_id.to_string(),
-            tool,
-            arguments,
-            idempotency_key,
-        })
-        .unwrap();
-        let (entry, admission) = self.claims.start_request(&request);
-        self.ledger.push(entry);
-        match admission {
-            Admission::Answered(answer) => ToolProgress::Answered(response::Kind::Tool(
-                parse_response(&request, &answer).into(),
-            )),
-            Admission::Running(latency) => ToolProgress::Running(latency, request),
-        }
-    }
-
-    pub fn finish_tool(&mut self, request: Request) -> Option<response::Kind> {
-        let (entry, answer) = self.claims.finish_request(request.clone());
-        self.ledger.push(entry);
-        answer.map(|answer| response::Kind::Tool(parse_response(&request, &answer).into()))
     }
 }
 
 pub fn get_prompt_text(kind: PromptKind) -> String {
-    let texts = KinrossAgent.prompts();
-    match kind {
-        PromptKind::Greeting => texts.greeting,
-        PromptKind::Filler => texts.filler,
-        PromptKind::StillThere => texts.still_there,
-        PromptKind::SayAgain => texts.say_again,
-        PromptKind::Transfer => texts.transfer,
-        PromptKind::TransferFailed => texts.transfer_failed,
-        PromptKind::Goodbye => texts.goodbye,
-    }
+    select_prompt_text(&KinrossAgent.prompts(), kind).into()
 }
 
 pub fn synthesize_prompts() -> Prompts {
     const WORD_FRAMES: u8 = 18;
     let mut encoder = ScriptEncoder::new(0);
-    let mut prompts = Prompts::default();
-    for kind in PromptKind::ALL {
-        let text = get_prompt_text(kind);
+    build_prompts(&KinrossAgent.prompts(), &mut |text| {
         let mut audio = Vec::new();
         for (word, word_index) in text.split(' ').zip(0..) {
             for position in 0..WORD_FRAMES {
@@ -174,15 +183,10 @@ pub fn synthesize_prompts() -> Prompts {
                 })));
             }
         }
-        let word_frame_counts = text.split(' ').map(|_| WORD_FRAMES.into()).collect();
-        prompts.set_prompt(
-            kind,
-            Prompt {
-                text,
-                word_frame_counts,
-                audio: audio.into(),
-            },
-        );
-    }
-    prompts
+        Prompt {
+            text: text.into(),
+            word_frame_counts: text.split(' ').map(|_| WORD_FRAMES.into()).collect(),
+            audio: audio.into(),
+        }
+    })
 }

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use kiln_models::script::{ScriptFrame, decode_frame};
 use kiln_protocol::frame::AgentFrame;
 use kiln_protocol::ingest::SetFence;
 use kiln_protocol::record::PlayoutPosition;
 use kiln_protocol::{Epoch, Timestamp};
 
-use super::{Event, Host, PlayedFrame};
+use crate::{Event, Host, PlayedFrame, Stages};
 
 /// The interval at which a frame that the fence holds is checked again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(4);
@@ -21,7 +20,7 @@ pub(super) enum Downlink {
     Fence(Epoch),
 }
 
-impl Host {
+impl<S: Stages> Host<S> {
     pub(super) fn send_downlink(&mut self, downlink: Downlink) {
         let event = Event::Downlink(self.call.get_epoch().term, downlink);
         self.schedule_event(self.downlink_delay, event);
@@ -62,9 +61,7 @@ impl Host {
     pub(super) fn play_frame(&mut self) {
         let now = self.context.now;
         if let Some((epoch, index, audio)) = self.queue.pop_frame(now, now) {
-            let ScriptFrame::Agent(word) = decode_frame(&audio) else {
-                panic!("frame {index} of epoch {epoch} is not agent audio");
-            };
+            let word = S::decode_frame(&audio);
             self.played = PlayoutPosition {
                 epoch,
                 frame_count: index + 1,

@@ -6,7 +6,11 @@ use kiln_protocol::record::{PlayoutPosition, Record, record::Kind};
 
 /// Inserts a snapshot at each of the last 20 positions of `log` that allow one, and compares the
 /// call that all records give with the one that a replica's selection gives.
-pub fn check_snapshots(log: RestoredLog, played: Option<PlayoutPosition>, context: &Context) {
+pub(crate) fn check_snapshots(
+    log: RestoredLog,
+    played: Option<PlayoutPosition>,
+    context: &Context,
+) {
     let build_context = || Context {
         now: context.now,
         settings: context.settings.clone(),
