@@ -9,4 +9,5 @@ mod membership;
 mod operation;
 mod released_data;
 mod settings;
+mod settings_reference;
 mod storage;
