@@ -29,7 +29,7 @@ MEMBER_PORT_OFFSETS = {"controller": 0, "log": 20, "gateway": 40}
 CLAIMS_PORT_OFFSET = 36
 # Each tool worker has its own route to the claims server, at this port plus its index.
 CLAIMS_PROXY_PORT = 7300
-# Workers for 40,000 calls, from docs/simulated-models.md.
+# Workers for 40,000 calls, from profiles/reference.toml.
 FLEET = {"asr": 960, "turn_detector": 120, "reasoning": 930, "tts": 960, "tool": 30}
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")
 

@@ -1,4 +1,4 @@
-"""A client of docs/ingest-protocol.md: acknowledgements, failover and the playout fence."""
+"""A client of docs/protocols.md: acknowledgements, failover and the playout fence."""
 
 import asyncio
 import contextlib
