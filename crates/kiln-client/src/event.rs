@@ -164,6 +164,8 @@ pub struct ClientMetrics {
     pub failover_count: u64,
     /// Moves between turns to a less loaded controller.
     pub rebalance_count: u64,
+    /// By cause, the moves away from a controller that was still heard. Each is a failover too.
+    pub move_counts: std::collections::BTreeMap<&'static str, u64>,
     /// Agent frames that passed the fence.
     pub played_frame_count: u64,
     /// Agent frames that arrived for a call that could not play them.
@@ -190,6 +192,9 @@ impl ClientMetrics {
         status
             .counters
             .extend(counters.map(|(name, count)| (name.to_owned(), count)));
+        for (cause, count) in &self.move_counts {
+            (status.counters).insert(format!("controller_moves{{cause=\"{cause}\"}}"), *count);
+        }
         self.gap_counts.write_status(status);
         status
             .histograms

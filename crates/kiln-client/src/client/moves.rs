@@ -43,6 +43,19 @@ enum Cause {
     ExcessLoad,
 }
 
+impl Cause {
+    fn get_label(self) -> &'static str {
+        match self {
+            Self::MissingDependency => "missing_dependency",
+            Self::BrokenLink => "broken_link",
+            Self::LateAcks => "late_acks",
+            Self::LossyLink => "lossy_link",
+            Self::PoorService => "poor_service",
+            Self::ExcessLoad => "excess_load",
+        }
+    }
+}
+
 impl<Id: Copy + Eq> Client<Id> {
     /// Records the loss in both directions of connection `id`. Calls leave a link that loses more
     /// than the others, before its retransmissions make their audio late.
@@ -152,6 +165,7 @@ impl<Id: Copy + Eq> Client<Id> {
             self.connections[route.connection_index].push_control(route.stream, request);
             self.calls[handle.index()].rebalance_target = Some(target_index);
         } else {
+            *(self.metrics.move_counts.entry(cause.get_label())).or_default() += 1;
             self.detach_stream(route);
             self.clear_route(now, handle);
             self.send_request(now, handle, target_index);

@@ -79,6 +79,12 @@ struct InFlightBatch {
     run_ends: Arc<[RunEnd]>,
 }
 
+impl InFlightBatch {
+    fn is_probe(&self) -> bool {
+        self.run_ends.is_empty()
+    }
+}
+
 /// A connection to one incarnation of a replica.
 pub(super) struct Link {
     pub connection: ConnectionId,
@@ -120,6 +126,12 @@ impl Link {
         let batch = self
             .in_flight
             .pop_front_if(|batch| batch.sequence == reply.sequence)?;
+        self.has_overflowed &= !self.in_flight.is_empty();
+        // A probe's latency does not make this writer overloaded.
+        if batch.is_probe() {
+            self.health.replied_at = now;
+            return Some(batch);
+        }
         // Rejections of calls that cannot be recovered say nothing about the other calls.
         let gap_count = match self.status.is_recovery_blocked {
             true => 0,
@@ -136,7 +148,6 @@ impl Link {
             now,
         );
         self.in_flight_bytes -= batch.byte_count;
-        self.has_overflowed &= !self.in_flight.is_empty();
         Some(batch)
     }
 
@@ -243,6 +254,24 @@ impl Outbox {
         };
         link.unanswered_count += 1;
         self.send_control(link, Body::WriterHello(hello));
+    }
+
+    /// Sends an empty batch, unless one is in flight. Its reply waits for the other writers' syncs, so a
+    /// writer without calls in a stalled group reports it as late too, and attracts none of their calls.
+    pub fn send_probe(&mut self, link: &mut Link, now: Timestamp) {
+        if !link.in_flight.is_empty() || link.incarnation_digest.is_none() {
+            return;
+        }
+        let header = BatchHeader::new(self.next_sequence, false);
+        link.in_flight.push_back(InFlightBatch {
+            sequence: self.next_sequence,
+            sent_at: now,
+            byte_count: 0,
+            is_retransmission: false,
+            run_ends: Arc::default(),
+        });
+        self.next_sequence += 1;
+        (self.messages).push_back((link.connection, Bytes::copy_from_slice(header.as_bytes())));
     }
 
     /// Empties `batch` into one message for each of `links` that has not overflowed.
@@ -414,7 +443,8 @@ impl Group {
         } = link.complete_batch(reply, now)?;
         let answered_links = (self.links.iter().flatten())
             .filter(|link| !link.has_overflowed && link.has_answered_through(sent_at));
-        if !is_retransmission && answered_links.count() > REPLICA_COUNT / 2 {
+        if !is_retransmission && !run_ends.is_empty() && answered_links.count() > REPLICA_COUNT / 2
+        {
             self.window
                 .record_reply(sent_at, self.measure_demand(), now);
         }
@@ -441,9 +471,12 @@ impl Group {
 
     /// Returns the calls, of all writers, that a quorum of the reachable replicas can serve.
     pub fn compute_call_limit(&self, now: Timestamp) -> u32 {
+        // A stalled group's calls still count against the cluster's limit. If every writer left the
+        // group out, each stall would refuse calls that the other groups have room for.
+        let is_probed = |link: &Link| link.in_flight.front().is_some_and(InFlightBatch::is_probe);
         let mut limits = self.links.each_ref().map(|link| {
             link.as_ref()
-                .filter(|link| link.is_reachable(now))
+                .filter(|link| link.is_reachable(now) || is_probed(link))
                 .map_or(0, |link| link.status.call_limit.unwrap_or(u32::MAX))
         });
         limits.sort_unstable();

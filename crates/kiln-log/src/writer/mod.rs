@@ -267,12 +267,14 @@ impl Writer {
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
             self.forget_retired_groups(now);
-            for link in self
-                .groups
-                .iter_mut()
-                .flat_map(|group| group.links.iter_mut().flatten())
-            {
-                self.outbox.send_heartbeat(link, now);
+            for group in &mut self.groups {
+                let is_idle = now - group.flushed_at >= HEARTBEAT_INTERVAL;
+                for link in group.links.iter_mut().flatten() {
+                    self.outbox.send_heartbeat(link, now);
+                    if is_idle {
+                        self.outbox.send_probe(link, now);
+                    }
+                }
             }
         }
         if now >= self.tick_deadline {

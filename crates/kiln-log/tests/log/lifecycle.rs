@@ -129,11 +129,12 @@ fn retired_group_acknowledges_no_late_call_even_with_old_disks() {
         .into_iter()
         .flat_map(|slot| [(slot, WRITERS[0]), (slot, 2), (2, slot)]);
     pooled.cluster.network.blocked_routes = routes.collect();
+    // Later, the writer's probes would show it that the group has no quorum.
+    let owner = pooled.cluster.open_call(WRITERS[0]);
     change_table(&pooled.cluster, |table| table.groups[0].is_sealed = true);
     pooled.exchange_states(&[0, 1], 4000);
     assert!(pooled.has_retired());
 
-    let owner = pooled.cluster.open_call(WRITERS[0]);
     pooled
         .cluster
         .append_entry(owner, EntryKind::Record)
