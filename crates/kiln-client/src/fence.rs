@@ -32,6 +32,8 @@ pub struct Fence {
     sound_at: Timestamp,
     /// When delayed caller frames last arrived. They can hold more speech than the short fence allows for.
     backlog_at: Timestamp,
+    /// When the client last played audio of its own. Only a later stamp shows that the controller knows.
+    pub(crate) interrupted_at: Option<Timestamp>,
 }
 
 impl Fence {
@@ -108,6 +110,9 @@ impl Fence {
         input_read_at: Timestamp,
         is_start: bool,
     ) -> bool {
+        if is_start && Some(self.stamp) <= self.interrupted_at {
+            return false;
+        }
         let flagged_at = match is_start {
             true => self.start_flagged_at,
             false => self.continuation_flagged_at,

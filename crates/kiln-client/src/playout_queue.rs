@@ -133,12 +133,12 @@ impl PlayoutQueue {
     #[inline]
     pub fn push_frame(&mut self, frame: &AgentFrame) -> Option<Rewind> {
         self.raise_epoch(frame.epoch);
-        let Rewind { epoch, next_index } = self.find_next_arrival();
-        if { frame.epoch } < epoch {
+        let rewind = self.find_next_arrival();
+        let next_index = rewind.next_index;
+        if { frame.epoch } < rewind.epoch {
             return None;
         }
         if frame.index > next_index {
-            let rewind = Rewind { epoch, next_index };
             return (self.requested_rewind.replace(rewind) != Some(rewind)).then_some(rewind);
         }
         (self.fence).renew_stamp(Timestamp::from_micros(frame.stamp_us));
@@ -152,6 +152,18 @@ impl PlayoutQueue {
     pub(crate) fn rewind_frames(&mut self) -> Rewind {
         self.discard_frames();
         *self.requested_rewind.insert(self.find_next_arrival())
+    }
+
+    /// Records that other audio plays at `now`. Returns the request for a new epoch, if the live one has started.
+    pub(crate) fn interrupt_epoch(&mut self, now: Timestamp) -> Option<Rewind> {
+        (self.count_played_frames() > 0).then(|| {
+            self.fence.interrupted_at = Some(now);
+            self.discard_frames();
+            Rewind {
+                is_interrupted: Some(true),
+                ..self.find_next_arrival()
+            }
+        })
     }
 
     /// Removes the next frame and counts it as played at `now`, if the fence allows that with the
@@ -197,6 +209,7 @@ impl PlayoutQueue {
         Rewind {
             epoch: self.live_epoch,
             next_index: self.count_played_frames() + self.frames.len() as u32,
+            is_interrupted: None,
         }
     }
 }

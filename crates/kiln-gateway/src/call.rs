@@ -3,6 +3,7 @@
 mod apology;
 mod commands;
 mod failure;
+mod filler;
 mod local;
 mod source;
 
@@ -14,12 +15,14 @@ use kiln_client::{
 };
 use kiln_protocol::frame::{CallerFrame, PLAYOUT_LEASE};
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
+use kiln_protocol::{FRAME_DURATION, Timestamp};
 use tokio::sync::mpsc;
 
 use self::apology::Apology;
+use self::filler::FillerTimer;
 use self::local::PromptPlayout;
 use self::source::{Ending, Role};
+use crate::FailurePrompts;
 use crate::desk::Desk;
 use crate::leg::{CallSource, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
@@ -33,13 +36,15 @@ const SHEDDING_PERIOD: Duration = Duration::from_secs(1);
 const STARVATION_PERIOD: Duration = Duration::from_millis(500);
 /// After a longer stall, RTP may overtake an `INFO` key by more than a hold allows for jitter.
 const MAX_SIGNALLING_LAG: Duration = Duration::from_millis(100);
+/// For this long after it was cut off, a gateway may not know that its SIP calls were adopted.
+const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
 
 /// What all calls share.
 pub(crate) struct Context {
     pub driver: ClientDriver,
     pub metrics: Metrics,
     pub outbox: Outbox,
-    pub apology: Vec<Audio>,
+    pub prompts: FailurePrompts,
     /// The last time that this gateway was cut off or paused.
     pub last_cut_off_at: Option<Timestamp>,
     /// The last time that this gateway reached no controller with a log quorum.
@@ -57,12 +62,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(driver: ClientDriver, apology: Vec<Audio>) -> Self {
+    pub fn new(driver: ClientDriver, prompts: FailurePrompts) -> Self {
         Self {
             driver,
             metrics: Metrics::default(),
             outbox: Outbox::default(),
-            apology,
+            prompts,
             last_cut_off_at: None,
             last_outage_at: None,
             latest_time: Timestamp::ZERO,
@@ -71,6 +76,10 @@ impl Context {
             last_stall_end: None,
             previous_poll_at: Timestamp::MAX,
         }
+    }
+
+    fn is_ownership_uncertain(&self, now: Timestamp) -> bool {
+        (self.last_cut_off_at).is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD)
     }
 
     /// Records that the sockets were last polled `interval` before `now`.
@@ -118,7 +127,9 @@ pub(crate) struct Call {
     phase: Phase,
     /// Present while no controller serves the call. Frames are still sent.
     apology: Option<Apology>,
+    /// The overflow policy's prompt in a local call, and the filler in any other.
     prompt: Option<Box<PromptPlayout>>,
+    filler_timer: FillerTimer,
     /// Absent once the signalling task has been told of the end.
     events: Option<mpsc::Sender<LegEvent>>,
     role: Role,
@@ -173,6 +184,7 @@ impl Call {
             },
             apology: None,
             prompt: None,
+            filler_timer: FillerTimer::default(),
             events: Some(events),
             role: Role::from_source(source),
             is_returning: false,
@@ -207,12 +219,15 @@ impl Call {
 
     /// Returns whether the agent's audio reaches the caller.
     fn can_play(&self) -> bool {
-        let is_muted = match &self.media {
+        self.is_open() && self.apology.is_none() && !self.is_muted()
+    }
+
+    fn is_muted(&self) -> bool {
+        match &self.media {
             Media::Rtp(session, _) => session.is_on_hold() || self.is_returning,
             Media::Twilio(stream) => stream.is_closing(),
             Media::None => false,
-        };
-        self.is_open() && self.apology.is_none() && !is_muted
+        }
     }
 
     fn update_playout(&self, context: &mut Context) {
@@ -232,6 +247,8 @@ impl Call {
             // The next stream repeats the last 500 ms, which include this frame.
             ClientEvent::AgentFrame { .. } if !self.can_play() => self.update_playout(context),
             ClientEvent::AgentFrame { audio, .. } => {
+                self.prompt = None;
+                self.filler_timer.restart_silence(now);
                 self.media.play_frame(now, &audio, &mut context.outbox);
                 if let Media::Rtp(session, _) = &self.media {
                     (context.driver.client)
@@ -595,7 +612,8 @@ mod tests {
 
     #[test]
     fn only_repeated_stalls_are_starvation() {
-        let mut context = Context::new(ClientDriver::with_seed(Default::default(), 0), Vec::new());
+        let driver = ClientDriver::with_seed(Default::default(), 0);
+        let mut context = Context::new(driver, Default::default());
         for (time_ms, expected) in [(1000, false), (3000, false), (3800, true)] {
             let now = Timestamp::from_millis(time_ms);
             context.record_poll_interval(now, Duration::from_millis(400));

@@ -9,7 +9,7 @@ use kiln_client::{CallHandle, ClientDriver, ClientEvent, ClientSettings, Invitat
 use kiln_liveness::{LinkState, LoopSample, MachineSample};
 use kiln_protocol::ingest::{GatewayReport, Open, SourceKind};
 use kiln_protocol::node::NodeStatus;
-use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
+use kiln_protocol::{Timestamp, prefetch_bytes};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -89,8 +89,13 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Creates a gateway in `zone`. `apology` is the audio of [`crate::APOLOGY_TEXT`].
-    pub fn new(settings: &Settings, zone: u32, apology: Vec<Audio>, seed: [u8; 32]) -> Self {
+    /// Creates a gateway in `zone`.
+    pub fn new(
+        settings: &Settings,
+        zone: u32,
+        prompts: crate::FailurePrompts,
+        seed: [u8; 32],
+    ) -> Self {
         let mut rng = StdRng::from_seed(seed);
         let client_settings = ClientSettings {
             resume_timeout: DELIVERY_TIMEOUT,
@@ -103,7 +108,7 @@ impl Gateway {
             zone,
             context: Context::new(
                 ClientDriver::with_seed(client_settings, rng.random()),
-                apology,
+                prompts,
             ),
             calls: Slab::new(),
             deadlines: Vec::new(),
@@ -708,6 +713,7 @@ impl Gateway {
                 call.request_probe();
             }
             call.check_stall(now, context);
+            call.check_filler(now, context);
         });
     }
 

@@ -34,6 +34,8 @@ mod tls;
 mod twilio;
 mod waiting_moves;
 
+use std::sync::Arc;
+
 use kiln_net::Node;
 use kiln_protocol::Audio;
 
@@ -63,18 +65,29 @@ pub mod core {
 /// What the gateway says before it ends or transfers a call that no controller can continue.
 pub const APOLOGY_TEXT: &str =
     "I am sorry, we have a technical problem and I cannot continue this call.";
+/// What the gateway says while a caller waits for an outage to end.
+pub const FILLER_TEXT: &str = "Just a moment.";
 
-/// Serves carrier calls until `node` has drained. `apology` is the audio of [`APOLOGY_TEXT`].
+/// The audio that a gateway plays by itself to the caller of an admitted call.
+#[derive(Clone, Debug, Default)]
+pub struct FailurePrompts {
+    /// Of [`APOLOGY_TEXT`].
+    pub apology: Vec<Audio>,
+    /// Of [`FILLER_TEXT`]. If it is empty, no filler plays.
+    pub filler: Arc<[Audio]>,
+}
+
+/// Serves carrier calls until `node` has drained.
 pub fn run(
     settings: Settings,
     node: Node,
     listeners: Listeners,
-    apology: Vec<Audio>,
+    prompts: FailurePrompts,
     overflow: OverflowSetup,
 ) -> anyhow::Result<()> {
     settings.validate(&listeners)?;
     (overflow.settings).validate(settings.twilio.account_sid.is_some())?;
-    let mut gateway = gateway::Gateway::new(&settings, node.member().zone, apology, rand::random());
+    let mut gateway = gateway::Gateway::new(&settings, node.member().zone, prompts, rand::random());
     gateway.overflow_policy = overflow.settings.policy;
     let (link, commands) = leg::MediaLink::new(node.handle(), gateway.capacity.clone());
     link.set_members(node.members());

@@ -12,6 +12,8 @@ pub(crate) struct Metrics {
     pub stalled_count: u64,
     /// Calls that ended with the local apology.
     pub failed_count: u64,
+    /// Local fillers that started.
+    pub filler_count: u64,
     pub caller_frame_count: u64,
     pub lost_frame_count: u64,
     /// Datagrams from an address that no call negotiated, or that are malformed or not authentic.
@@ -28,6 +30,7 @@ impl Metrics {
             ("carrier_calls_adopted", self.adopted_count),
             ("carrier_calls_stalled", self.stalled_count),
             ("carrier_calls_failed", self.failed_count),
+            ("carrier_fillers", self.filler_count),
             ("carrier_frames", self.caller_frame_count),
             ("carrier_frames_lost", self.lost_frame_count),
             ("carrier_packets_rejected", self.rejected_packet_count),

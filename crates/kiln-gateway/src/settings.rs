@@ -32,6 +32,8 @@ pub struct Settings {
     pub max_connections: usize,
     /// An 8 kHz WAV file to play when no controller can continue a call. Default: scripted audio.
     pub apology_file: Option<PathBuf>,
+    /// The same for the filler in an outage. With only `apology_file`, no filler plays.
+    pub filler_file: Option<PathBuf>,
     /// Twilio Media Streams.
     pub twilio: TwilioSettings,
     /// SIP and RTP.
@@ -45,6 +47,7 @@ impl Default for Settings {
             max_calls_per_second: 1000,
             max_connections: 4096,
             apology_file: None,
+            filler_file: None,
             twilio: TwilioSettings::default(),
             sip: SipSettings::default(),
         }
@@ -223,6 +226,7 @@ impl Settings {
         certificates
             .flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file])
             .chain(&mut self.apology_file)
+            .chain(&mut self.filler_file)
             .chain(&mut self.twilio.auth_token_file)
             .chain(
                 self.sip

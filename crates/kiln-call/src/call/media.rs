@@ -4,7 +4,7 @@ use kiln_protocol::dialogue::StepInput;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{PlayoutPosition, Record};
 use kiln_protocol::worker::Transcript;
-use kiln_protocol::{FRAME_DURATION, Timestamp};
+use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 
 use super::{Call, Client};
 use crate::timing::to_frame_count;
@@ -67,6 +67,13 @@ impl Call {
         self.client = Client::Connecting(played);
         self.needs_takeover_epoch = true;
         self.advance_state(context);
+    }
+
+    /// Handles the client's report that it played a prompt of its own after `frame_count` frames of `epoch`.
+    pub fn handle_interruption(&mut self, epoch: Epoch, frame_count: u32, context: &mut Context) {
+        if epoch == self.requester.epoch && self.client == Client::Streaming {
+            self.resume_playout(PlayoutPosition { epoch, frame_count }, false, context);
+        }
     }
 
     /// Returns whether a change of gateway now would fall in no utterance, and in a payout only if

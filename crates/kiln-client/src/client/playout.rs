@@ -26,6 +26,18 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
+    /// Call it before playing a prompt of your own. The agent then restarts the word that it was in.
+    pub fn interrupt_playout(&mut self, now: Timestamp, handle: CallHandle) {
+        // A resume raises the epoch anyway.
+        if let Some(call) = self.calls.get_mut(handle.index())
+            && let State::Attached(route) = call.state
+            && let Some(rewind) = call.playout.interrupt_epoch(now)
+        {
+            self.connections[route.connection_index]
+                .push_control(route.stream, client_control::Kind::Rewind(rewind));
+        }
+    }
+
     /// Plays the call's next frame no earlier than `time`, and the following ones 20 ms apart.
     #[inline]
     pub fn defer_playout(&mut self, handle: CallHandle, time: Timestamp) {

@@ -83,7 +83,8 @@ fn late_frame_is_dropped_and_requested_again_once() {
         harness.controllers[0].rewinds,
         [Rewind {
             epoch: EPOCH,
-            next_index: 1
+            next_index: 1,
+            is_interrupted: None,
         }]
     );
     assert!(

@@ -260,6 +260,11 @@ impl Controller {
                     Some(Continuation::RenewLease { route, clock_us }),
                 );
             }
+            (Kind::Rewind(rewind), Some(index)) if rewind.is_interrupted() => {
+                _ = self.drive_call(index, |call, context| {
+                    call.handle_interruption(rewind.epoch, rewind.next_index, context)
+                });
+            }
             (Kind::Rewind(rewind), Some(index)) => {
                 _ = self.drive_call(index, |call, context| {
                     call.handle_rewind(rewind.epoch, rewind.next_index, context)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 /// The gateway cannot tell where a sentence ends, so the prompt waits for a long silence.
-const MIN_SILENCE: Duration = Duration::from_millis(4100);
+pub(super) const MIN_SILENCE: Duration = Duration::from_millis(4100);
 const MAX_DELAY: Duration = Duration::from_secs(30);
 /// The same in a shed call, whose caller may have begun a long account. The client retains 55 s.
 const MAX_FINAL_DELAY: Duration = Duration::from_secs(50);
@@ -30,6 +30,11 @@ pub(super) enum Step {
     Finished { elapsed_frame_count: usize },
 }
 
+/// Returns whether the carrier's next packet, which was due at `due_at`, may have gone to another gateway.
+pub(super) fn is_packet_overdue(now: Timestamp, due_at: Timestamp) -> bool {
+    now - due_at > MAX_PACKET_DELAY
+}
+
 impl Apology {
     pub fn new(now: Timestamp) -> Self {
         Self {
@@ -51,7 +56,7 @@ impl Apology {
     ) -> bool {
         let packet_age = now - last_packet_at;
         last_packet_at < self.started_at
-            || packet_due_at.is_some_and(|time| now - time > MAX_PACKET_DELAY)
+            || packet_due_at.is_some_and(|time| is_packet_overdue(now, time))
             || (was_cut_off && packet_age > MAX_SUPPRESSED_PACKET_AGE)
     }
 

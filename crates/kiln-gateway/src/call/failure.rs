@@ -17,8 +17,6 @@ const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
 const MAX_FRAMES_AFTER_HANG_UP: usize = 1600;
 /// The carrier has stopped sending once no packet arrives for this long.
 const HANG_UP_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// For this long after it was cut off, a gateway may not know that its SIP calls were adopted.
-const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
 /// With no packet for this long, the call is released without a request to the carrier.
 const MOVED_CALL_TIMEOUT: Duration = Duration::from_secs(40);
 /// How much longer a stalled Twilio stream stays open in an outage of every controller or of the log.
@@ -90,6 +88,11 @@ impl Call {
         self.is_line_closed() || self.apology.is_some_and(|apology| apology.is_final)
     }
 
+    /// Twilio's redirect may still continue the call, so the webhook that gives up says the apology.
+    pub(super) fn is_apology_deferred(&self) -> bool {
+        !matches!(self.media, Media::Rtp(..)) && !self.is_failure_final()
+    }
+
     pub(super) fn release_carrier(&mut self, outcome: LegOutcome) {
         self.media = Media::None;
         self.end_leg(outcome);
@@ -98,8 +101,7 @@ impl Call {
     pub(super) fn advance_apology(&mut self, now: Timestamp, context: &mut Context) {
         let is_released = self.phase == Phase::Released;
         self.apology = self.apology.filter(|_| self.is_open() || is_released);
-        // Twilio's redirect may still continue the call, so the webhook that gives up says the apology.
-        let is_deferred = !matches!(self.media, Media::Rtp(..)) && !self.is_failure_final();
+        let (is_deferred, is_open) = (self.is_apology_deferred(), self.is_open());
         let Some(apology) = &mut self.apology else {
             return;
         };
@@ -113,16 +115,13 @@ impl Call {
             apology.due_at = now + FRAME_DURATION;
             return;
         }
-        let was_cut_off = context
-            .last_cut_off_at
-            .is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD);
         if let Media::Rtp(session, _) = &self.media
             && self.events.is_some()
             && apology.may_have_moved(
                 now,
                 session.last_received_at,
                 session.get_packet_due_time(),
-                was_cut_off,
+                context.is_ownership_uncertain(now),
             )
         {
             // The prompt and the BYE would disturb a call that another gateway now serves.
@@ -138,7 +137,7 @@ impl Call {
         let frame_count = if is_deferred {
             1
         } else {
-            context.apology.len()
+            context.prompts.apology.len()
         };
         if !is_deferred && apology.is_at_end(frame_count) && self.media.is_playing() {
             apology.due_at = now + FRAME_DURATION;
@@ -148,8 +147,11 @@ impl Call {
             None => {}
             Some(Step::Play { .. }) if is_deferred => {}
             Some(Step::Play { frame_index }) => {
-                self.media
-                    .play_frame(now, &context.apology[frame_index], &mut context.outbox)
+                if frame_index == 0 && is_open {
+                    context.driver.client.interrupt_playout(now, self.handle);
+                }
+                let audio = &context.prompts.apology[frame_index];
+                self.media.play_frame(now, audio, &mut context.outbox)
             }
             Some(Step::Finished {
                 elapsed_frame_count,

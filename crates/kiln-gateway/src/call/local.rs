@@ -31,10 +31,19 @@ impl Call {
     }
 
     pub(super) fn advance_prompt(&mut self, now: Timestamp, context: &mut Context) {
+        if self.prompt.is_some() && !self.is_local() && !self.gate_filler(now, context) {
+            if let Some(prompt) = &mut self.prompt {
+                prompt.due_at = now + FRAME_DURATION;
+            }
+            return;
+        }
         while let Some(prompt) = self.prompt.as_mut().filter(|prompt| prompt.due_at <= now) {
             let Some(audio) = prompt.audio.get(prompt.next_index) else {
                 self.prompt = None;
-                return self.notify_leg(LegEvent::PromptFinished);
+                if self.is_local() {
+                    self.notify_leg(LegEvent::PromptFinished);
+                }
+                return;
             };
             self.media.play_frame(now, audio, &mut context.outbox);
             prompt.next_index += 1;

@@ -15,7 +15,7 @@ use crate::sip_carrier::build_rtp_packet;
 fn any_audio_in_a_backlog_extends_a_hold_because_an_info_key_may_follow() {
     for (pause_ms, sample, expected) in [(20, 0xFE, false), (120, 0xFE, true), (120, b'0', true)] {
         let (mut now, connection) = (Timestamp::from_millis(10_000), ConnectionId::new(0, 0));
-        let mut gateway = Gateway::new(&Default::default(), 0, Vec::new(), [0; 32]);
+        let mut gateway = Gateway::new(&Default::default(), 0, Default::default(), [0; 32]);
         let (client, mut downlink) = (&mut gateway.ingest().client, Downlink::default());
         client.handle_connected(now, connection, 0);
         client.handle_downlink(now, connection, &downlink).unwrap();

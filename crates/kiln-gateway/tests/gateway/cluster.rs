@@ -115,7 +115,10 @@ impl Cluster {
                     settings,
                     node,
                     listeners,
-                    vec![[APOLOGY_SAMPLE; 160]; 2],
+                    kiln_gateway::FailurePrompts {
+                        apology: vec![[APOLOGY_SAMPLE; 160]; 2],
+                        ..Default::default()
+                    },
                     overflow,
                 )
                 .unwrap()

@@ -19,7 +19,7 @@ impl RtpPort for DiscardingPort {
 /// nothing in `outage_s`.
 fn measure_drain_s(outage_s: std::ops::Range<u64>) -> u64 {
     let (started_at, connection) = (Timestamp::from_millis(10_000), ConnectionId::new(0, 0));
-    let mut gateway = Gateway::new(&Default::default(), 0, Vec::new(), [0; 32]);
+    let mut gateway = Gateway::new(&Default::default(), 0, Default::default(), [0; 32]);
     let send_downlink = |gateway: &mut Gateway, now, kind: Option<Kind>| {
         let next_sequence = gateway.build_status().counters["carrier_frames"] as u32;
         let acks = Vec::from_iter((next_sequence > 0).then_some(FrameAck {

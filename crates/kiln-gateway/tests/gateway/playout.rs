@@ -38,7 +38,7 @@ fn queue_frames(
         pause: pause.into(),
         packets: Default::default(),
     });
-    let mut gateway = Gateway::new(&Default::default(), 0, Vec::new(), [0; 32]);
+    let mut gateway = Gateway::new(&Default::default(), 0, Default::default(), [0; 32]);
     let (connection, mut downlink, mut frames) =
         (ConnectionId::new(0, 0), Downlink::default(), Vec::new());
     gateway

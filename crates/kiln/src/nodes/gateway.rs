@@ -6,7 +6,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use kiln_archive::Archive;
 use kiln_cluster::{NodeKind, Port};
-use kiln_gateway::{APOLOGY_TEXT, Listeners, OverflowSettings, OverflowSetup, Settings};
+use kiln_gateway::{
+    APOLOGY_TEXT, FILLER_TEXT, FailurePrompts, Listeners, OverflowSettings, OverflowSetup, Settings,
+};
 use kiln_models::script::encode_fixed_prompt;
 use kiln_protocol::Audio;
 use kiln_protocol::node::Stage;
@@ -20,6 +22,9 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
     if let Some(path) = &settings.apology_file {
         read_prompt(path).context("gateway.apology_file")?;
+    }
+    if let Some(path) = &settings.filler_file {
+        read_prompt(path).context("gateway.filler_file")?;
     }
     for prompt in load_overflow_settings(context, &settings)?.prompts.values() {
         (prompt.audio_file.as_deref().map(read_prompt).transpose()).context("overflow.prompts")?;
@@ -112,16 +117,31 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
         .collect();
     let call_count = context.compute_share().rated_call_count;
     crate::heap::prefault_heap(HEAP_BYTES_PER_CALL * call_count as usize);
-    let apology = load_prompt(context, APOLOGY_TEXT, settings.apology_file.as_deref())
-        .context("gateway.apology_file")?;
+    let prompts = load_failure_prompts(context, &settings)?;
     let overflow = load_overflow(context, &settings)?;
     kiln_gateway::run(
         settings,
         context.start_node()?,
         listeners,
-        apology,
+        prompts,
         overflow,
     )
+}
+
+fn load_failure_prompts(context: &NodeContext, settings: &Settings) -> Result<FailurePrompts> {
+    let apology = load_prompt(context, APOLOGY_TEXT, settings.apology_file.as_deref())
+        .context("gateway.apology_file")?;
+    let filler = match (&settings.filler_file, &settings.apology_file) {
+        // The default may not be in the callers' language.
+        (None, Some(_)) => Vec::new(),
+        (path, _) => {
+            load_prompt(context, FILLER_TEXT, path.as_deref()).context("gateway.filler_file")?
+        }
+    };
+    Ok(FailurePrompts {
+        apology,
+        filler: filler.into(),
+    })
 }
 
 fn load_overflow_settings(

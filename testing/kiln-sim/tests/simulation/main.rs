@@ -5,3 +5,4 @@ mod partial_faults;
 mod payout_crashes;
 mod seeds;
 mod shedding;
+mod stalls;

@@ -5,6 +5,8 @@ mod signalling;
 use std::time::Duration;
 
 use kiln_gateway::core::Gateway;
+use kiln_gateway::{APOLOGY_TEXT, FILLER_TEXT, FailurePrompts};
+use kiln_models::script::encode_fixed_prompt;
 use kiln_protocol::Timestamp;
 use kiln_protocol::frame::SILENCE;
 use rand::Rng;
@@ -29,14 +31,15 @@ impl GatewayProcess {
         // A shed call needs words. Otherwise a short prompt lets a failed call end within its fault period.
         let mut faults = context.environment.scenario.faults.iter();
         let apology = match faults.any(|fault| fault.action == crate::Action::Shortage) {
-            true => kiln_models::script::encode_fixed_prompt(kiln_gateway::APOLOGY_TEXT, 0),
+            true => encode_fixed_prompt(APOLOGY_TEXT, 0),
             false => vec![SILENCE; 50],
         };
+        let filler = encode_fixed_prompt(FILLER_TEXT, 0).into();
         Self {
             gateway: Gateway::new(
                 &Default::default(),
                 zone,
-                apology,
+                FailurePrompts { apology, filler },
                 context.environment.rng.random(),
             ),
             connections: IngestConnections::new(),
