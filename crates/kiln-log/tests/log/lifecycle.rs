@@ -128,8 +128,9 @@ fn retired_group_acknowledges_no_late_call_even_with_old_disks() {
     let routes = [0, 1]
         .into_iter()
         .flat_map(|slot| [(slot, WRITERS[0]), (slot, 2), (2, slot)]);
-    pooled.cluster.network.blocked_routes = routes.collect();
-    // Later, the writer's probes would show it that the group has no quorum.
+    // The writer opens a call before its probes time out, and the network holds that call until the end.
+    let writer_routes = (0..3).map(|slot| (WRITERS[0], slot));
+    pooled.cluster.network.blocked_routes = routes.chain(writer_routes).collect();
     let owner = pooled.cluster.open_call(WRITERS[0]);
     change_table(&pooled.cluster, |table| table.groups[0].is_sealed = true);
     pooled.exchange_states(&[0, 1], 4000);
