@@ -14,6 +14,8 @@ use crate::{Context, PromptKind, Prompts};
 
 /// No filler starts this soon after a turn's wait, when the reply is about to be ready.
 const FILLER_GRACE: Duration = Duration::from_millis(600);
+/// Speech that follows a long silence has this long to start before a filler plays, unless `tts` is full.
+const OVERDUE_SPEECH_MS: u32 = 400;
 /// After this many fillers for one reply, their interval grows by half.
 const FILLERS_BEFORE_BACKOFF: u32 = 2;
 /// Logged fillers belong to one wait if at most this many `filler_delay_ms` separate them.
@@ -35,8 +37,8 @@ const MAX_PENDING_UTTERANCES: usize = 64;
 pub(super) struct Silence {
     /// Silence before this time does not count: the call was elsewhere, on hold or prompted.
     pub counted_from: Timestamp,
-    /// When a filler plays if the reply that a failover interrupted has not continued.
-    pub restart_filler_due: Option<Timestamp>,
+    /// When a filler plays if overdue speech has not started.
+    overdue_filler_time: Option<Timestamp>,
     /// The wait after something that may have been an answer but yielded no words.
     missed_answer: Option<Wait>,
     /// The caller was asked to repeat late words, and still has time to.
@@ -55,7 +57,7 @@ pub(super) struct Silence {
 
 impl Silence {
     pub fn note_words(&mut self) {
-        self.restart_filler_due = None;
+        self.overdue_filler_time = None;
         self.is_repetition_awaited = false;
         self.has_repeated_request = false;
         self.missed_answer = None;
@@ -77,7 +79,7 @@ impl Silence {
     }
 
     pub fn note_reply(&mut self) {
-        self.restart_filler_due = None;
+        self.overdue_filler_time = None;
         self.missed_answer = None;
         self.late_since = None;
         self.reprompt_count = 0;
@@ -109,6 +111,12 @@ impl Silence {
             }
             _ => {}
         }
+    }
+
+    /// Schedules a filler before speech that the caller has already waited for, and returns its time.
+    pub fn expect_overdue_speech(&mut self, context: &Context) -> Timestamp {
+        let delay_ms = OVERDUE_SPEECH_MS * u32::from(!context.load.has_tts_backlog);
+        *(self.overdue_filler_time).insert(context.now + to_duration(delay_ms))
     }
 
     /// Returns whether a filler has played since the last reply audio.
@@ -156,7 +164,7 @@ impl Call {
             || self.playout.is_running()
             || self.playout.clips.iter().any(|clip| clip.step_id.is_none())
         {
-            self.silence.restart_filler_due = None;
+            self.silence.overdue_filler_time = None;
             return;
         }
         let is_agent_late = turn.is_some()
@@ -170,7 +178,7 @@ impl Call {
         let prompt = if is_agent_late {
             self.choose_filler(turn, silent_since, context)
         } else {
-            (self.silence.late_since, self.silence.restart_filler_due) = (None, None);
+            (self.silence.late_since, self.silence.overdue_filler_time) = (None, None);
             self.choose_reprompt(silent_since, context)
         };
         if let Some(kind) = prompt {
@@ -192,7 +200,7 @@ impl Call {
         if self.silence.late_since.is_none() {
             self.silence.filler_count = 0;
         }
-        let mut due = (self.silence.restart_filler_due)
+        let mut due = (self.silence.overdue_filler_time)
             .unwrap_or(silent_since + self.silence.get_filler_delay(context));
         if let Some(wait) = self.find_gate_wait(turn) {
             if !self.has_wait_ended(wait, context.now) {
@@ -224,7 +232,7 @@ impl Call {
             // A filler cannot start inside a clip, so the reply restarts at its next word.
             self.raise_epoch(EpochCause::StageFailure, context.now, context);
         }
-        self.silence.restart_filler_due = None;
+        self.silence.overdue_filler_time = None;
         self.silence.filler_count += 1;
         context.metrics.fillers += 1;
         Some(PromptKind::Filler)
@@ -286,6 +294,7 @@ impl Call {
         if self.is_consent_unanswered(context) {
             self.silence.has_repeated_request = true;
             self.repeat_request(ConsentStepKind::Request, context);
+            self.silence.expect_overdue_speech(context);
             return None;
         }
         self.silence.reprompt_count += 1;

@@ -10,11 +10,8 @@ use super::{Call, Client, Phase, SnapshotError};
 use crate::actions::StartTime;
 use crate::late_speech::LateSpeech;
 use crate::line::Line;
-use crate::timing::{to_duration, to_frame_count};
+use crate::timing::to_frame_count;
 use crate::{Context, PromptKind, Receipt};
-
-/// An interrupted reply has this long to continue under the new owner before a filler plays, unless `tts` is full.
-const REPLY_RESTART_MS: u32 = 400;
 
 /// A new owner replays at most this much unconfirmed silence.
 const MAX_UNVERIFIED_REPLAY_FRAMES: u32 = to_frame_count(4_000);
@@ -215,12 +212,12 @@ impl Call {
             }
         }
         // The previous owner may have been about to play a filler.
-        let restart_ms = REPLY_RESTART_MS
-            * u32::from(self.has_unfinished_speech() && !context.load.has_tts_backlog);
-        let filler_due = context.now + to_duration(restart_ms);
+        let filler_due = match self.has_unfinished_speech() {
+            true => self.silence.expect_overdue_speech(context),
+            false => context.now,
+        };
         self.silence.counted_from = filler_due - self.silence.get_filler_delay(context);
         if self.has_unfinished_speech() {
-            self.silence.restart_filler_due = Some(filler_due);
             self.playout.interrupted_at = Some(context.now - LONG_FENCE_AGE);
         }
         self.playout.rewind(0, context);

@@ -122,6 +122,20 @@ fn late_reply_gets_a_filler_and_then_plays() {
 }
 
 #[test]
+fn late_repetition_of_an_unanswered_offer_gets_a_filler_within_6_s_of_silence() {
+    let mut session = Session::start_after_offer();
+    let start_time = session.get_time();
+    session.inject_fault(
+        STAGE_RESPONSES[STAGE_RESPONSES.len() - 1],
+        u32::MAX,
+        Delivery::Drop,
+    );
+    session.wait_for_agent();
+    assert!(session.get_time() - start_time < Duration::from_secs(6));
+    assert_eq!(session.host.context.metrics.fillers, 1);
+}
+
+#[test]
 fn unresponsive_stage_leads_to_fillers_and_a_transfer() {
     for is_target in STAGE_RESPONSES {
         // The second delay starts the fault inside a clause.
