@@ -11,6 +11,8 @@ use crate::call::Identity;
 const MIN_SUBSET_SIZE: usize = 2;
 /// A client with more calls uses one controller of each zone for this many.
 const CALLS_PER_SUBSET_MEMBER: usize = 256;
+/// No report shows a controller's reserve, so a redial that may use one asks up to this many.
+const RESERVE_ATTEMPT_COUNT: usize = 4;
 
 impl<Id: Copy + Eq> Client<Id> {
     /// Draws a controller that the call has not tried since its last backoff.
@@ -32,7 +34,7 @@ impl<Id: Copy + Eq> Client<Id> {
             candidates.retain(can_host);
         }
         candidates.retain(|candidate| !call.tried_connections.contains(&candidate.index));
-        let Identity::New { zone, .. } = call.identity else {
+        let Identity::New { ref open, zone } = call.identity else {
             return place_call(Purpose::Failover, candidates, &mut self.rng);
         };
         // A refusal is better than a call on a controller that the others' calls are leaving.
@@ -42,7 +44,12 @@ impl<Id: Copy + Eq> Client<Id> {
         }
         // Reports can be stale, so one controller is asked whatever they say.
         let has_room = |other: &Candidate| self.connections[other.index].free_call_count > 0;
-        if !call.tried_connections.is_empty() || candidates.iter().any(has_room) {
+        let blind_attempt_count = if open.uses_reserve() {
+            RESERVE_ATTEMPT_COUNT
+        } else {
+            1
+        };
+        if call.tried_connections.len() >= blind_attempt_count || candidates.iter().any(has_room) {
             candidates.retain(has_room);
         }
         // A controller that has just joined is the emptiest, but answers only its share of the calls.

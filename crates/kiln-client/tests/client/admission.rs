@@ -1,4 +1,5 @@
 use kiln_client::CallOutcome;
+use kiln_protocol::ingest::Open;
 
 use crate::harness::Harness;
 
@@ -26,6 +27,24 @@ fn full_cluster_refuses_without_a_timeout() {
     harness.open_calls(32);
     assert_eq!(harness.list_outcomes(), [CallOutcome::Refused; 2]);
     assert_eq!(harness.client.call_count(), 30);
+}
+
+#[test]
+fn redial_finds_the_reserve_of_any_controller() {
+    for index in 0..3 {
+        let mut harness = Harness::new(3, 0);
+        harness.controllers[index].reserve = 1;
+        let open = Open {
+            uses_reserve: Some(true),
+            ..Default::default()
+        };
+        for _ in 0..2 {
+            harness.client.send_open(harness.now, open.clone(), 0);
+            harness.advance_ms(50);
+            assert_eq!(list_call_counts(&harness)[index], 1);
+        }
+        assert_eq!(harness.list_outcomes(), [CallOutcome::Refused]);
+    }
 }
 
 #[test]

@@ -16,6 +16,8 @@ pub struct Controller {
     /// The index in `Harness::logs` of each stream's call.
     pub streams: BTreeMap<u32, usize>,
     pub capacity: usize,
+    /// The slots above `capacity` for an open that uses the reserve.
+    pub reserve: usize,
     pub is_silent: bool,
     /// Handles its input but sends nothing.
     pub is_delayed: bool,
@@ -234,7 +236,10 @@ impl Controller {
             }))
         };
         match request {
-            Request::Open(_) if self.streams.len() >= self.capacity => {
+            Request::Open(open)
+                if self.streams.len()
+                    >= self.capacity + self.reserve * usize::from(open.uses_reserve()) =>
+            {
                 return refuse(RefusalReason::Overloaded);
             }
             Request::Open(_) => {
