@@ -35,7 +35,7 @@ pub struct Callback {
     pub dialled_number: Option<String>,
     /// The carrier of the request, which also places the call.
     pub carrier: CallbackCarrier,
-    /// The time of the first request, which orders the queue.
+    /// The time of the first request, plus 1 ms for each later one. It orders the queue.
     pub requested_unix_ms: u64,
     /// The time of the latest request.
     pub renewed_unix_ms: u64,
@@ -196,19 +196,27 @@ fn decode_callback(name: &str, content: &[u8]) -> Result<Callback, Error> {
 }
 
 impl Archive {
-    /// Stores `callback`. If its number already waits for one, that keeps its position.
+    /// Stores `callback`. If its number already waits for one, it takes that one's position under the next
+    /// id, so that the earlier attempts do not count against the new request.
     pub fn put_callback(&self, mut callback: Callback) -> Result<(), Error> {
         let name = build_name(hash_number(&callback.caller_number));
         let stored = (self.put_document(CALLBACKS, &name, encode_callback(&callback)))
             .and_then(|content| decode_callback(&name, &content));
         let stored = discard_damaged(stored.map(Some))?;
+        let mut replaced_id = None;
         if stored.as_ref() != Some(&callback) {
             if let Some(stored) = stored.filter(|stored| !stored.is_abandoned) {
-                callback.requested_unix_ms = stored.requested_unix_ms;
+                callback.requested_unix_ms = stored.requested_unix_ms + 1;
+                replaced_id = Some(stored.compute_id());
             }
             self.replace_document(CALLBACKS, &name, encode_callback(&callback))?;
         }
-        self.replace_document(QUEUE, &callback.compute_id().to_string(), Bytes::new())
+        self.replace_document(QUEUE, &callback.compute_id().to_string(), Bytes::new())?;
+        if let Some(id) = replaced_id {
+            // The callback is stored, and a reader deletes an obsolete entry too.
+            _ = self.delete_document(QUEUE, &id.to_string());
+        }
+        Ok(())
     }
 
     /// Returns the callback of `caller_number`, also if it was given up.
@@ -413,8 +421,8 @@ mod tests {
                     .put_callback(build_callback(number, unix_ms))
                     .unwrap();
             }
-            assert_eq!(list_queued_times(archive, 9), [10, 20, 30]);
-            assert_eq!(list_queued_times(archive, 2), [10, 20]);
+            assert_eq!(list_queued_times(archive, 9), [11, 20, 30]);
+            assert_eq!(list_queued_times(archive, 2), [11, 20]);
             assert_eq!(
                 [39, 40].map(|unix_ms| archive.cancel_callback("+442", unix_ms)),
                 [Ok(false), Ok(true)]

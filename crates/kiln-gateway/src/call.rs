@@ -171,7 +171,7 @@ impl Call {
             media: Media::None,
             timeline: Timeline::default(),
             credentials: match source {
-                CallSource::New { .. } | CallSource::Local => None,
+                CallSource::New { .. } | CallSource::Local(_) => None,
                 CallSource::Invited(invitation) => Some(invitation.credentials.clone()),
                 CallSource::Adopted(credentials) | CallSource::Redundant(credentials) => {
                     Some(credentials.clone())
@@ -179,7 +179,7 @@ impl Call {
             },
             handle,
             phase: match source {
-                CallSource::Local => Phase::Local,
+                CallSource::Local(_) => Phase::Local,
                 _ => Phase::Active,
             },
             apology: None,
@@ -200,7 +200,7 @@ impl Call {
             unsaved_state_position: None,
             // The caller of a moved call may be in a pause inside her sentence.
             caller_silence: match source {
-                CallSource::New { .. } | CallSource::Local => Duration::MAX,
+                CallSource::New { .. } | CallSource::Local(_) => Duration::MAX,
                 _ => Duration::ZERO,
             },
             requested_end: None,

@@ -22,7 +22,7 @@ use crate::call::{Call, Context};
 use crate::carrier_silence::{CarrierSilence, get_silence_weight};
 use crate::invitations::InvitationQueue;
 use crate::isolation::{Isolation, LACKS_CONTROLLER_GAUGE};
-use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome};
+use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome, LocalCaller};
 use crate::media::{Media, MediaEnd, RtpPort, StreamSocket};
 use crate::outbox::RtpWrite;
 use crate::overflow::{OverflowPolicy, SharedCapacity};
@@ -442,7 +442,7 @@ impl Gateway {
             > self.context.driver.client.get_max_gateway_load()
     }
 
-    /// Returns whether a caller who is not admitted may have a leg.
+    /// Returns whether a refused caller may have a leg.
     fn has_local_room(&self) -> bool {
         self.is_in_service()
             && self
@@ -486,7 +486,13 @@ impl Gateway {
                 Err(LegOutcome::GatewayFull)
             }
             CallSource::Invited(_) if self.invitations.is_starved() => Err(LegOutcome::GatewayFull),
-            CallSource::Local if !self.has_local_room() => Err(LegOutcome::GatewayFull),
+            CallSource::Local(caller) => match caller {
+                LocalCaller::Refused => self.has_local_room(),
+                LocalCaller::CalledBack => self.has_room(),
+                LocalCaller::Dropped => self.drain_deadline.is_none(),
+            }
+            .then_some(())
+            .ok_or(LegOutcome::GatewayFull),
             CallSource::New {
                 caller_number,
                 has_waited,
@@ -533,7 +539,7 @@ impl Gateway {
                 };
                 client.send_open(now, open, self.zone)
             }
-            CallSource::Local => {
+            CallSource::Local(_) => {
                 self.local_count += 1;
                 CallHandle::from_index(u32::MAX as usize)
             }
@@ -663,7 +669,6 @@ impl Gateway {
         };
         self.is_evacuating &= report.is_slow;
         self.capacity.has_room.store(self.has_room(), Relaxed);
-        (self.capacity.has_local_room).store(self.has_local_room(), Relaxed);
         let client = &mut self.context.driver.client;
         self.capacity
             .free_count

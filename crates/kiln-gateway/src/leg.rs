@@ -23,6 +23,7 @@ use crate::twilio::TwilioStream;
 use crate::waiting_moves::WaitingMove;
 
 const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const MEDIA_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const COMMAND_QUEUE_LENGTH: usize = 4096;
 /// One slot is reserved for `Ended`; each other kind of event is outstanding at most twice.
 pub const EVENT_QUEUE_LENGTH: usize = 16;
@@ -76,13 +77,24 @@ pub enum CallSource {
         has_waited: bool,
     },
     /// A caller who is not admitted. No controller learns of the call. `LocalStarted` or `Ended` follows.
-    Local,
+    Local(LocalCaller),
     /// The carrier has chosen this gateway for a call in progress. Its stream becomes the owner.
     Adopted(CallCredentials),
     /// A controller has chosen this gateway. Ask the carrier to move at `OwnershipChanged`.
     Invited(Invitation),
     /// A copy of a call's audio. The resume token may be empty. Attach the media without a wait.
     Redundant(CallCredentials),
+}
+
+/// Why a caller needs a local leg, which decides the room that it needs.
+#[derive(Clone, Copy)]
+pub enum LocalCaller {
+    /// She has dialled a full cluster.
+    Refused,
+    /// A free slot is held for her, so later callers who fill the queue must not keep her out.
+    CalledBack,
+    /// The leg replaces that of her failed call, and so adds no load.
+    Dropped,
 }
 
 /// From signalling to the event loop.
@@ -249,9 +261,9 @@ impl MediaLink {
         leg
     }
 
-    /// Returns `None` if the gateway has no room for a caller who is not admitted.
-    pub async fn start_local_leg(&self) -> Option<Leg> {
-        let mut leg = self.start_leg(CallSource::Local).await;
+    /// Returns `None` if the gateway has no room for `caller`.
+    pub async fn start_local_leg(&self, caller: LocalCaller) -> Option<Leg> {
+        let mut leg = self.start_leg(CallSource::Local(caller)).await;
         matches!(leg.next_event().await, LegEvent::LocalStarted).then_some(leg)
     }
 
@@ -435,6 +447,22 @@ impl Leg {
         let (sender, has_media) = oneshot::channel();
         self.send_command(Command::CheckMedia(time, sender)).await;
         has_media.await.unwrap_or(false)
+    }
+
+    /// Completes with true at the carrier's next packet, or with false if the call ends before it.
+    pub fn wait_for_media(&self) -> impl Future<Output = bool> + use<> {
+        let (id, link, start) = (self.id, self.link.clone(), kiln_net::read_clock());
+        async move {
+            loop {
+                tokio::time::sleep(MEDIA_CHECK_INTERVAL).await;
+                let (sender, has_media) = oneshot::channel();
+                link.send_command(id, Command::CheckMedia(start, sender))
+                    .await;
+                if let result @ (Ok(true) | Err(_)) = has_media.await {
+                    return result.is_ok();
+                }
+            }
+        }
     }
 
     /// Returns whether this gateway owns the call, or `None` if no controller tells it within `timeout`.

@@ -52,8 +52,8 @@ pub mod core {
     pub use crate::desk::Desk;
     pub use crate::gateway::Gateway;
     pub use crate::leg::{
-        CallSource, Command, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, Ownership,
-        StartedCall,
+        CallSource, Command, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, LocalCaller,
+        Ownership, StartedCall,
     };
     pub use crate::media::{MediaEnd, RtpPort, StreamSocket};
     pub use crate::outbox::RtpWrite;

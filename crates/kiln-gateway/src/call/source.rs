@@ -36,7 +36,7 @@ pub(super) enum Role {
 impl Role {
     pub fn from_source(source: &CallSource) -> Self {
         match source {
-            CallSource::New { .. } | CallSource::Local => Self::Owner(0),
+            CallSource::New { .. } | CallSource::Local(_) => Self::Owner(0),
             CallSource::Adopted(_) => Self::NewStream,
             CallSource::Invited(_) => Self::Standby,
             CallSource::Redundant(_) => Self::Redundant,

@@ -20,7 +20,7 @@ const CLAIM_TIMEOUT: Duration =
 /// For this long a claim holds a free slot.
 const SLOT_TIMEOUT: Duration = RING_TIMEOUT.saturating_add(Duration::from_secs(15));
 /// Until this long after a request, the caller may still be hearing its confirmation.
-const HANG_UP_TIME_MS: u64 = 10_000;
+pub(super) const HANG_UP_TIME_MS: u64 = 10_000;
 /// The wait after a failed attempt. It doubles with each.
 const FAILURE_DELAY: Duration = Duration::from_secs(10);
 /// The time for which each gateway in turn may leave a callback unclaimed.

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::Context;
 use kiln_archive::{Archive, AttemptId, AttemptState, Callback, CallbackCarrier, CallbackId};
 use kiln_net::{read_clock, read_unix_ms};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::callback_plan::{Expiry, Plan, Planner, View};
+use super::callback_plan::{Expiry, HANG_UP_TIME_MS, Plan, Planner, View};
 use super::queue_reader::{QueueReader, ReaderRole};
 use super::{CallbackSettings, Caller, Overflow};
 
@@ -23,6 +23,9 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while the queue is empty or the archive fails.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// After an outage of the archive, no callback is placed until every gateway has noticed its end, and has
+/// deleted those of the callers whom it admitted meanwhile.
+const RECOVERY_DELAY: Duration = IDLE_POLL_INTERVAL.saturating_mul(3);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 /// The callbacks without an attempt that each poll reads, beyond those of one second.
 const LOOKAHEAD_COUNT: usize = 256;
@@ -42,6 +45,8 @@ pub(crate) struct Callbacks {
     pub settings: CallbackSettings,
     archive: Archive,
     requests: Arc<Semaphore>,
+    /// Notified when the archive answers again after a failure.
+    recovery: Notify,
 }
 
 impl From<Callback> for Caller {
@@ -59,6 +64,7 @@ impl Callbacks {
             settings,
             archive,
             requests: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
+            recovery: Notify::new(),
         }
     }
 
@@ -88,6 +94,7 @@ impl Callbacks {
         let callbacks = self.clone();
         tokio::spawn(async move {
             for write_index in 0..MAX_WRITE_COUNT {
+                let recovery = callbacks.recovery.notified();
                 if callbacks
                     .run_request(REQUEST_TIMEOUT, request.clone())
                     .await
@@ -95,7 +102,7 @@ impl Callbacks {
                 {
                     return;
                 }
-                sleep(Duration::from_secs(1 << write_index)).await;
+                _ = timeout(Duration::from_secs(1 << write_index), recovery).await;
             }
         });
     }
@@ -169,7 +176,7 @@ impl Overflow {
         while capacity.free_count.load(Relaxed) == 0 && capacity.used_count.load(Relaxed) == 0 {
             sleep(POLL_INTERVAL).await;
         }
-        let mut reader = QueueReader::default();
+        let (mut reader, mut resumes_at) = (QueueReader::default(), Instant::now());
         loop {
             let gateway_names = self.link.list_live_gateways();
             let role = ReaderRole::select(&own_name, &gateway_names);
@@ -181,10 +188,13 @@ impl Overflow {
                 reader = next_reader;
                 queue
             });
-            if let (false, Err(error)) =
-                (std::mem::replace(&mut has_failed, result.is_err()), &result)
-            {
-                tracing::warn!("cannot read the callbacks: {error:#}");
+            match (std::mem::replace(&mut has_failed, result.is_err()), &result) {
+                (false, Err(error)) => tracing::warn!("cannot read the callbacks: {error:#}"),
+                (true, Ok(_)) => {
+                    callbacks.recovery.notify_waiters();
+                    resumes_at = Instant::now() + RECOVERY_DELAY;
+                }
+                _ => {}
             }
             let view = View {
                 now: read_clock(),
@@ -195,10 +205,13 @@ impl Overflow {
                 gateway_names: &gateway_names,
             };
             let is_idle = result.as_ref().map_or(true, |queue| queue.ids.is_empty());
-            let plan = result.map_or_else(
+            let mut plan = result.map_or_else(
                 |_| Plan::default(),
                 |queue| planner.compute_plan(&callbacks.settings, &queue, &view),
             );
+            if Instant::now() < resumes_at {
+                plan.attempts.clear();
+            }
             self.execute_plan(callbacks, plan, &own_name, &outbound_calls)
                 .await;
             if swept_at.elapsed() >= SWEEP_INTERVAL
@@ -230,9 +243,7 @@ impl Overflow {
         self.queue.set_callback_times(plan.held_request_times);
         // The next poll repeats whatever fails here.
         let mut tasks = tokio::task::JoinSet::new();
-        let can_serve = self.link.capacity.has_room.load(Relaxed)
-            && self.link.capacity.has_local_room.load(Relaxed)
-            && !self.link.is_unavailable();
+        let can_serve = self.link.capacity.has_room.load(Relaxed) && !self.link.is_unavailable();
         for attempt in plan.attempts.into_iter().filter(|_| can_serve) {
             let (overflow, callbacks, outbound_calls) =
                 (self.clone(), callbacks.clone(), outbound_calls.clone());
@@ -281,7 +292,14 @@ impl Overflow {
         attempt: AttemptId,
         own_name: String,
     ) -> anyhow::Result<Option<OutboundCall>> {
-        // The claim comes first, because it is deleted only after its callback.
+        // The plan knows only the first request, and the caller may be hearing a later one's confirmation.
+        let request = move |archive: &Archive| archive.read_queued_callback(attempt.callback);
+        if (callbacks.run_request(REQUEST_TIMEOUT, request).await?)
+            .is_none_or(|callback| read_unix_ms() < callback.renewed_unix_ms + HANG_UP_TIME_MS)
+        {
+            return Ok(None);
+        }
+        // The callback is read again after the claim, which is deleted only after its callback.
         if !callbacks
             .run_request(REQUEST_TIMEOUT, move |archive| {
                 archive.claim_attempt(attempt, &own_name)

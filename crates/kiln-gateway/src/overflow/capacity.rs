@@ -19,8 +19,6 @@ pub(crate) struct SharedCapacity {
     pub used_count: AtomicU32,
     /// This gateway could serve another admitted call.
     pub has_room: AtomicBool,
-    /// This gateway can take a caller who is not admitted.
-    pub has_local_room: AtomicBool,
     /// The free slots that new calls leave to the callers in the queue, and to the callbacks.
     pub queue_slot_count: AtomicU32,
     pub callback_slot_count: AtomicU32,

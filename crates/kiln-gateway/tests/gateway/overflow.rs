@@ -1,5 +1,7 @@
 //! Callers for whom the cluster has no room.
 
+use std::time::Duration;
+
 use kiln_archive::{Archive, AttemptState, Callback, CallbackCarrier};
 use kiln_gateway::{CallbackSettings, OverflowPolicy, Prompt, PromptSettings};
 
@@ -53,8 +55,17 @@ fn enable_callbacks(cluster: &mut Cluster, archive: &Archive, trunk: Option<&Car
 
 /// Stores a callback that is due.
 fn store_callback(archive: &Archive, carrier: CallbackCarrier) {
-    let unix_ms = kiln_net::read_unix_ms() - 60_000;
-    let callback = Callback {
+    request_callback(archive, carrier, kiln_net::read_unix_ms() - 60_000);
+}
+
+fn request_callback(archive: &Archive, carrier: CallbackCarrier, unix_ms: u64) {
+    archive
+        .put_callback(build_callback(carrier, unix_ms))
+        .unwrap();
+}
+
+fn build_callback(carrier: CallbackCarrier, unix_ms: u64) -> Callback {
+    Callback {
         caller_number: CALLER_NUMBER.to_owned(),
         dialled_number: None,
         carrier,
@@ -62,8 +73,7 @@ fn store_callback(archive: &Archive, carrier: CallbackCarrier) {
         renewed_unix_ms: unix_ms,
         is_abandoned: false,
         attempt_count: 0,
-    };
-    archive.put_callback(callback).unwrap();
+    }
 }
 
 /// Repeats the INVITE after a 503, because a gateway that is short of CPU refuses new calls.
@@ -389,4 +399,133 @@ fn twilio_callback_waits_for_room_needs_the_key_and_logs_the_called_number() {
     }
     assert_eq!(cluster.lock_controller().caller_number, CALLER_NUMBER);
     wait_until(|| archive.read_callback(CALLER_NUMBER) == Ok(None));
+}
+
+#[test]
+fn second_request_is_called_after_its_confirmation_although_the_last_attempt_was_ringing() {
+    let (mut cluster, archive) = (Cluster::start(), Archive::in_memory());
+    let mut trunk = Carrier::new(([127, 0, 0, 1], 9).into());
+    enable_callbacks(&mut cluster, &archive, Some(&trunk));
+    (cluster.overflow.settings.callback.as_mut().unwrap()).max_attempts = 1;
+    store_callback(&archive, CallbackCarrier::Sip);
+    let _gateway = cluster.start_gateway();
+    let invite = trunk.receive_request("INVITE");
+    let renewed_unix_ms = kiln_net::read_unix_ms() - 7_000;
+    request_callback(&archive, CallbackCarrier::Sip, renewed_unix_ms);
+    trunk.send_response(&invite, "486 Busy Here", "");
+    while find_line(&trunk.receive_request("INVITE"), "Call-ID: ")
+        == find_line(&invite, "Call-ID: ")
+    {}
+    assert!(kiln_net::read_unix_ms() >= renewed_unix_ms + 10_000);
+}
+
+#[test]
+fn admitted_call_that_the_carrier_has_given_up_keeps_the_callback() {
+    let (mut cluster, archive) = (Cluster::start(), Archive::in_memory());
+    let mut trunk = Carrier::new(([127, 0, 0, 1], 9).into());
+    enable_callbacks(&mut cluster, &archive, Some(&trunk));
+    request_callback(&archive, CallbackCarrier::Sip, kiln_net::read_unix_ms());
+    let gateway = cluster.start_gateway();
+    // So does a carrier whose INVITE waited in the socket of a frozen gateway.
+    let (mut carrier, answer) = dial(&gateway);
+    assert!(answer.contains("X-Kiln-Call-Id"), "{answer}");
+    carrier.send_request("BYE", "", "");
+    trunk.receive_request("INVITE");
+}
+
+#[test]
+fn caller_who_was_admitted_in_an_archive_outage_is_not_called_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let settings = kiln_archive::Settings {
+        directory: directory.path().to_owned(),
+        ..Default::default()
+    };
+    let archive = Archive::create(&settings).unwrap();
+    store_callback(&archive, CallbackCarrier::Sip);
+    let [marker, moved_marker] = ["kiln-archive", "moved"].map(|name| directory.path().join(name));
+    std::fs::rename(&marker, &moved_marker).unwrap();
+    let (mut cluster, trunk) = (Cluster::start(), Carrier::new(([127, 0, 0, 1], 9).into()));
+    enable_callbacks(&mut cluster, &archive, Some(&trunk));
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let _call = start_call(&cluster, &gateways[0]);
+    // The deletion's own repetitions are then 8 s apart.
+    std::thread::sleep(Duration::from_secs(8));
+    std::fs::rename(&moved_marker, &marker).unwrap();
+    wait_until(|| archive.read_callback(CALLER_NUMBER) == Ok(None));
+    for gateway in gateways {
+        let counters = gateway.node.get_status().counters;
+        assert_eq!(counters.get("callbacks_placed"), None);
+    }
+}
+
+/// Returns a carrier whose dialog differs from every other's.
+fn build_other_carrier(gateway: &Gateway) -> Carrier {
+    let mut carrier = Carrier::new(gateway.sip_address);
+    carrier.rewrite_message = |message| {
+        let address = extract_text(&message, "UDP ", ';');
+        message.replace("call-1", address).into_bytes()
+    };
+    carrier
+}
+
+/// Returns a gateway whose room for callers who are not admitted is used by the returned ones.
+fn start_gateway_with_full_queue(
+    cluster: &mut Cluster,
+) -> (Gateway, Carrier, String, Vec<Carrier>) {
+    cluster.settings.max_calls = 5;
+    let gateway = cluster.start_gateway();
+    let (carrier, answer) = start_call(cluster, &gateway);
+    set_full(cluster, true);
+    let mut waiting_carriers = Vec::new();
+    wait_until(|| {
+        let mut carrier = build_other_carrier(&gateway);
+        let response = carrier.send_invite("sendrecv");
+        if response.starts_with("SIP/2.0 200") {
+            waiting_carriers.push(carrier);
+        }
+        response.starts_with("SIP/2.0 503") && waiting_carriers.len() >= 3
+    });
+    (gateway, carrier, answer, waiting_carriers)
+}
+
+#[test]
+fn dropped_caller_joins_a_queue_that_takes_no_new_caller() {
+    let mut cluster = Cluster::start();
+    set_policy(&mut cluster, OverflowPolicy::Queue);
+    let (gateway, mut carrier, answer, _waiting) = start_gateway_with_full_queue(&mut cluster);
+    cluster.lock_controller().report_call_closed();
+    receive_apology(&gateway, &carrier, &answer);
+    carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    receive_prompt(&carrier, Prompt::Hold);
+}
+
+#[test]
+fn callback_is_placed_while_later_callers_fill_the_queue() {
+    let (mut cluster, archive) = (Cluster::start(), Archive::in_memory());
+    let mut trunk = Carrier::new(([127, 0, 0, 1], 9).into());
+    enable_callbacks(&mut cluster, &archive, Some(&trunk));
+    let _callers = start_gateway_with_full_queue(&mut cluster);
+    let mut callback = build_callback(CallbackCarrier::Sip, kiln_net::read_unix_ms() - 60_000);
+    callback.caller_number = "+15550101".to_owned();
+    archive.put_callback(callback).unwrap();
+    // The slot is reported, but the callers in the queue cannot take it.
+    cluster.lock_controller().free_call_count = Some(1);
+    trunk.receive_request("INVITE");
+}
+
+#[test]
+#[should_panic(expected = "the gateway answered 503")]
+fn known_issue_full_gateway_applies_the_policy_while_the_controllers_have_room() {
+    let mut cluster = Cluster::start();
+    set_policy(&mut cluster, OverflowPolicy::Redirect);
+    cluster.overflow.settings.redirect_to = Some("+15550142".to_owned());
+    cluster.settings.max_calls = 1;
+    let gateway = cluster.start_gateway();
+    let _call = start_call(&cluster, &gateway);
+    let response = build_other_carrier(&gateway).send_invite("sendrecv");
+    assert!(
+        response.starts_with("SIP/2.0 302"),
+        "the gateway answered {}",
+        &response["SIP/2.0 ".len()..]
+    );
 }

@@ -11,7 +11,7 @@ use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
 use super::{Input, ProbeSupport, Session, SessionState, wait_until};
-use crate::leg::{CallSource, CarrierState, Command, Leg, LegOutcome};
+use crate::leg::{CallSource, CarrierState, Command, Leg, LegOutcome, LocalCaller};
 use crate::overflow::{Caller, OverflowPolicy};
 use crate::sip::address::{parse_caller_number, parse_dialled_number, parse_peer_address};
 use crate::sip::build_header;
@@ -85,12 +85,7 @@ async fn admit_call(
         result = leg.wait_until_started() => result,
     };
     let call_id = match (result, &state.caller) {
-        (Ok(call), caller) => {
-            caller
-                .iter()
-                .for_each(|caller| server.overflow.record_admission(caller));
-            Some(call.credentials.call_id)
-        }
+        (Ok(call), _) => Some(call.credentials.call_id),
         // The call of a copy is over, so no other gateway would accept it.
         (Err(LegOutcome::Completed), None) => return Err((StatusCode::NotFound, None)),
         (Err(LegOutcome::GatewayFull), _) | (_, None) => return Err(REFUSAL),
@@ -102,6 +97,19 @@ async fn admit_call(
     let mut session = Session::new(server, queue, leg, call_id, state);
     if !session.configure_media().await {
         return Err(REFUSAL);
+    }
+    if let (Some(_), Some(caller)) = (call_id, session.state.caller.clone()) {
+        // After a pause of this gateway, the INVITE may be one that the carrier has long since sent
+        // to another, which has promised the caller a callback.
+        let (has_media, overflow) = (
+            session.leg.wait_for_media(),
+            session.server.overflow.clone(),
+        );
+        tokio::spawn(async move {
+            if has_media.await {
+                overflow.record_admission(&caller);
+            }
+        });
     }
     Ok(session)
 }
@@ -120,7 +128,11 @@ async fn start_overflow(server: &SipServer) -> Result<Leg, Rejection> {
     }
     match server.overflow.settings.policy {
         OverflowPolicy::Busy => Err(REFUSAL),
-        _ => server.link.start_local_leg().await.ok_or(REFUSAL),
+        _ => server
+            .link
+            .start_local_leg(LocalCaller::Refused)
+            .await
+            .ok_or(REFUSAL),
     }
 }
 

@@ -8,6 +8,7 @@ use rsipstack::sip::Method;
 use tokio::time::Instant;
 
 use super::{Session, SessionState, is_success};
+use crate::leg::LocalCaller;
 use crate::overflow::{CallbackSettings, OutboundCall, RING_TIMEOUT, parse_phone_number};
 use crate::sip::client::{RequestOptions, exchange_request};
 use crate::sip::dialog::Dialog;
@@ -56,7 +57,7 @@ async fn dial_caller(
         .context("the dialog exists")?;
     let leg = server
         .link
-        .start_local_leg()
+        .start_local_leg(LocalCaller::CalledBack)
         .await
         .context("the gateway is full")?;
     let mut session = Session::new(server.clone(), queue, leg, None, state);

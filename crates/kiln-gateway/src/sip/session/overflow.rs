@@ -12,7 +12,7 @@ use kiln_protocol::record::{CloseReason, PlayoutEvidence};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{PendingMove, Phase, Role, Session, Wakeup};
-use crate::leg::{CarrierState, Command, Leg, LegEvent};
+use crate::leg::{CarrierState, Command, Leg, LegEvent, LocalCaller};
 use crate::overflow::{
     ACCEPT_KEY, CALLBACK_WAIT_TIMEOUT, Caller, KEY_TIMEOUT, PROMPT_INTERVAL, Prompt, REFUSAL_DELAY,
 };
@@ -61,7 +61,7 @@ impl Session {
         let Some(caller) = caller else {
             return self.rescue_call();
         };
-        let Some(leg) = self.server.link.start_local_leg().await else {
+        let Some(leg) = self.server.link.start_local_leg(LocalCaller::Dropped).await else {
             return self.rescue_call();
         };
         self.leg.send_command(Command::StopPlayout).await;
