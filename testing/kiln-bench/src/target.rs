@@ -72,7 +72,7 @@ fn follow_gateways(cluster: &Cluster, transport: TransportKind) -> Result<Vec<Ga
     let mut config = cluster.config.clone();
     let gateways = list_gateways(cluster, transport)?;
     let publication = Arc::new(Mutex::new(Arc::from(resolve_gateways(
-        &config.topology.list_ready_gateways(),
+        &config.topology.build_gateway_rotation(),
         transport,
     )?)));
     for gateway in &gateways {
@@ -83,8 +83,9 @@ fn follow_gateways(cluster: &Cluster, transport: TransportKind) -> Result<Vec<Ga
     }
     std::thread::spawn(move || {
         while Arc::strong_count(&publication) > 1 {
-            let result = (config.refresh_hosts())
-                .and_then(|()| resolve_gateways(&config.topology.list_ready_gateways(), transport));
+            let result = (config.refresh_hosts()).and_then(|()| {
+                resolve_gateways(&config.topology.build_gateway_rotation(), transport)
+            });
             match result {
                 Ok(gateways) => {
                     *publication.lock().unwrap_or_else(PoisonError::into_inner) = gateways.into()

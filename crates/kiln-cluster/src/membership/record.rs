@@ -92,9 +92,9 @@ pub struct HostRecord {
     /// The group of each replica that the host runs for its pool, by the index of its ports.
     #[prost(btree_map = "uint32, uint32", tag = "18")]
     pub assigned_replicas: BTreeMap<u32, u32>,
-    /// The indexes of the gateways that take new calls.
-    #[prost(uint32, repeated, tag = "19")]
-    pub ready_gateways: Vec<u32>,
+    /// The approximate call count of each gateway that takes new calls, by its index.
+    #[prost(btree_map = "uint32, uint32", tag = "25")]
+    pub ready_gateways: BTreeMap<u32, u32>,
     /// The part of the claims system's concurrency limit that the host uses or asks for.
     #[prost(uint32, tag = "20")]
     pub reserved_slot_count: u32,

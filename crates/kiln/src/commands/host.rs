@@ -305,17 +305,16 @@ fn observe_nodes(membership: &Membership, name: &str) {
             &membership.get_access(),
             STATUS_TIMEOUT,
         );
-        let (mut ready_gateways, mut load) = (Vec::new(), NodeLoad::default());
+        let (mut ready_gateways, mut load) = (BTreeMap::new(), NodeLoad::default());
         for (node, status) in nodes.iter().zip(statuses.unwrap_or_default()) {
             let Ok(status) = status else { continue };
+            let read_gauge = |name| status.gauges.get(name).map_or(0, |count| *count as u32);
             if node.kind == NodeKind::Gateway {
-                ready_gateways.extend(status.is_ready.then_some(node.index));
+                let entry = (node.index, read_gauge("carrier_calls"));
+                ready_gateways.extend(status.is_ready.then_some(entry));
                 continue;
             }
-            load.active_call_count += status
-                .gauges
-                .get("calls_active")
-                .map_or(0, |count| *count as u32);
+            load.active_call_count += read_gauge("calls_active");
             let total = status.counters.get("calls_refused").copied().unwrap_or(0);
             let previous_total = refusal_totals.insert(node.index, total).unwrap_or(total);
             refusals.push_back((Instant::now(), total.saturating_sub(previous_total) as u32));
@@ -338,7 +337,7 @@ fn observe_nodes(membership: &Membership, name: &str) {
                 membership.report_held_slots(held_count);
             }
         }
-        membership.update_record(|record| record.ready_gateways = ready_gateways);
+        membership.update_record(|record| record.set_ready_gateways(ready_gateways));
         std::thread::sleep(STATUS_INTERVAL);
     }
 }

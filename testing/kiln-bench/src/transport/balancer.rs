@@ -81,7 +81,8 @@ pub(crate) fn select_gateways(gateways: &[GatewayAddress], shard: Shard) -> Vec<
 
 struct Gateway {
     listener: GatewayAddress,
-    is_published: bool,
+    /// How often the published list has it.
+    weight: u32,
     avoid_until: Timestamp,
     /// The value of `choice_count` when the gateway was last chosen.
     last_choice: u64,
@@ -98,7 +99,7 @@ impl Gateway {
     fn new(listener: &GatewayAddress) -> Self {
         Self {
             listener: listener.clone(),
-            is_published: true,
+            weight: 1,
             avoid_until: Timestamp::ZERO,
             last_choice: 0,
         }
@@ -128,16 +129,17 @@ impl Balancer {
         if Arc::ptr_eq(&std::mem::replace(applied, Arc::clone(&current)), &current) {
             return;
         }
-        (self.gateways.iter_mut()).for_each(|gateway| gateway.is_published = false);
+        (self.gateways.iter_mut()).for_each(|gateway| gateway.weight = 0);
         for listener in current.iter() {
             match self.find_gateway(listener.address) {
-                Some(index) => self.gateways[index].is_published = true,
+                Some(index) => self.gateways[index].weight += 1,
                 None => self.gateways.push(Gateway::new(listener)),
             }
         }
     }
 
     /// Returns the index of the least recently chosen healthy gateway, in `zone` if there is one.
+    /// From a published list, it draws one by weight instead.
     pub fn choose_gateway(&mut self, now: Timestamp, zone: Option<u32>) -> usize {
         self.choose_by_zone(now, |other| {
             zone.is_none_or(|zone| zone % ZONE_COUNT == other)
@@ -148,11 +150,16 @@ impl Balancer {
     pub fn choose_by_zone(&mut self, now: Timestamp, is_preferred: impl Fn(u32) -> bool) -> usize {
         self.follow_publication();
         let get_rank = |gateway: &Gateway| {
+            // Every thread of every shard follows the same list, so round robins would choose in step.
+            let order = match self.publication {
+                Some(_) => (0..gateway.weight).map(|_| rand::random()).min(),
+                None => Some(gateway.last_choice),
+            };
             (
-                !gateway.is_published,
+                gateway.weight == 0,
                 gateway.avoid_until > now,
                 !is_preferred(gateway.listener.zone),
-                gateway.last_choice,
+                order,
             )
         };
         let index = (0..self.gateways.len())
