@@ -63,7 +63,10 @@ MINOR_HISTORY_KEYS = ("cut_off", "slow_reply", "stutter", "unpaid")
 
 def list_zones(options: argparse.Namespace, role: str) -> list[int]:
     if role == "gateways" and options.gateways_per_zone:
-        return [zone for zone, count in enumerate(options.gateways_per_zone) for _ in range(count)]
+        # Interleaved, so that the hosts that start first have the same proportions.
+        counts = enumerate(options.gateways_per_zone)
+        ranks = sorted((index / count, zone) for zone, count in counts for index in range(count))
+        return [zone for _, zone in ranks]
     return [index % 3 for index in range(len(getattr(options, role)))]
 
 
@@ -390,9 +393,7 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument("--tls", type=Path, required=True)
     for role in ROLES:
         run.add_argument(f"--{role}", nargs="+", required=True, metavar="HOST")
-    run.add_argument(
-        "--gateways-per-zone", type=int, nargs=3, help="divides --gateways in order, not in turn"
-    )
+    run.add_argument("--gateways-per-zone", type=int, nargs=3, help="divides --gateways unequally")
     run.add_argument("--claims-host", metavar="HOST")
     run.add_argument("--gateways-per-host", type=int, default=1)
     run.add_argument("--controllers-per-host", type=int, default=1)
