@@ -29,8 +29,8 @@ pub use membership::{
 pub use ports::PortReservation;
 pub use supervisor::{LaunchOptions, Supervisor};
 pub use supervisor_lock::{
-    ensure_not_running, ensure_same_file, find_supervisor, get_pid_path, is_file_open,
-    list_uninherited_variables,
+    ensure_not_running, ensure_same_file, find_supervisor, find_supervisor_of_file, get_pid_path,
+    is_file_open, list_uninherited_variables,
 };
 pub use topology::{
     Host, HostOptions, NodeKind, NodeSpec, Pool, Port, Presence, Share, Topology, WorkerShare,

@@ -12,8 +12,12 @@ use rustix::process::Pid;
 
 use crate::ClusterConfig;
 
+fn get_lock_name(host: Option<&str>) -> String {
+    format!("supervisor-{}", host.unwrap_or("all"))
+}
+
 fn get_lock_path(config: &ClusterConfig, host: Option<&str>) -> PathBuf {
-    get_pid_path(config, &format!("supervisor-{}", host.unwrap_or("all")))
+    get_pid_path(config, &get_lock_name(host))
 }
 
 /// Returns the file that holds the process id of the node `name` while it runs.
@@ -69,16 +73,31 @@ fn find_holder_of_deleted_file(path: &Path) -> Option<Pid> {
 
 /// Finds the supervisor that was started from this cluster file before its `data_directory` changed.
 fn find_supervisor_with_other_data(config: &ClusterConfig, host: Option<&str>) -> Option<Pid> {
-    let read_inode = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
-    let (inode, lock_path) = (read_inode(&config.path)?, get_lock_path(config, host));
+    let lock_path = get_lock_path(config, host);
     let lock_path = lock_path.canonicalize().unwrap_or(lock_path);
+    find_process_of_file(&config.path, host, |path| path != lock_path)
+}
+
+/// Finds the supervisor that was started from the cluster file at `config_path`, which need not parse.
+pub fn find_supervisor_of_file(config_path: &Path, host: Option<&str>) -> Option<Pid> {
+    find_process_of_file(config_path, host, |_| true)
+}
+
+/// Finds a process with the cluster file at `config_path`, and a lock file of `host` that `is_lock_path` accepts.
+fn find_process_of_file(
+    config_path: &Path,
+    host: Option<&str>,
+    is_lock_path: impl Fn(&Path) -> bool,
+) -> Option<Pid> {
+    let read_inode = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    let (inode, lock_name) = (read_inode(config_path)?, get_lock_name(host) + ".pid");
     find_cluster_process(|process| {
         // A container may have another file at the same path.
         let path = read_config_path(process)
             .map(|path| format!("/proc/{}/root{}", process.pid, path.display()));
         path.is_some_and(|path| read_inode(path.as_ref()) == Some(inode))
             && has_open_file(process, |path| {
-                path != lock_path && path.file_name() == lock_path.file_name()
+                path.ends_with(&lock_name) && is_lock_path(path)
             })
     })
 }

@@ -9,9 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use kiln_cluster::{
     Cluster, ClusterConfig, Host, HostOptions, LocalOptions, ModelKind, NodeSpec, Override,
     PortReservation, Supervisor, ensure_not_running, ensure_same_file, find_supervisor,
-    plan_local_cluster,
+    find_supervisor_of_file, plan_local_cluster,
 };
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
 use super::cluster_status::{print_endpoints, print_status};
@@ -143,7 +143,7 @@ pub(crate) fn run(
                 &arguments,
             )?;
         }
-        Command::Down => stop_cluster(&ClusterConfig::load_unchecked(config.find_path()?)?, host)?,
+        Command::Down => stop_cluster(config.find_path()?, host)?,
         Command::Status { json } => {
             return print_status(&load_cluster(config.find_path()?, host)?, host, json);
         }
@@ -410,7 +410,7 @@ fn start_in_background(
         if host.is_some() && check_output().is_ok() {
             return Err(error.context("this host's nodes keep running"));
         }
-        stop_supervisor(config, host, Signal::QUIT)?;
+        stop_supervisor(|| find_supervisor(config, host), Signal::QUIT)?;
         return Err(error);
     }
     // A problem that lasts is for `kiln cluster status` to report.
@@ -439,23 +439,39 @@ fn check_supervisor_output(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn stop_cluster(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
-    if stop_supervisor(config, host, Signal::TERM)? {
-        println!("The nodes have stopped.");
-    } else {
-        ensure_not_running(config, host).context("--host must match that of `kiln cluster up`")?;
-        println!("No nodes were running.");
+fn stop_cluster(path: &Path, host: Option<&str>) -> Result<()> {
+    match ClusterConfig::load_unchecked(path) {
+        Ok(config) => {
+            if !stop_supervisor(|| find_supervisor(&config, host), Signal::TERM)? {
+                ensure_not_running(&config, host)
+                    .context("--host must match that of `kiln cluster up`")?;
+                println!("No nodes were running.");
+                return Ok(());
+            }
+        }
+        Err(error) => {
+            // The file may have pools, whose hosts default to the machine's name.
+            let machine_name = read_machine_name();
+            let find_process = || {
+                find_supervisor_of_file(path, host)
+                    .or_else(|| find_supervisor_of_file(path, host.or(Some(&machine_name))))
+            };
+            if !stop_supervisor(find_process, Signal::TERM)? {
+                return Err(error);
+            }
+        }
     }
+    println!("The nodes have stopped.");
     Ok(())
 }
 
-/// Signals the supervisor and waits until it has exited. Returns false if none was running.
-fn stop_supervisor(config: &ClusterConfig, host: Option<&str>, signal: Signal) -> Result<bool> {
-    let Some(pid) = find_supervisor(config, host) else {
+/// Signals the supervisor that `find_process` returns, and waits until it has exited. Returns false if none was running.
+fn stop_supervisor(find_process: impl Fn() -> Option<Pid>, signal: Signal) -> Result<bool> {
+    let Some(pid) = find_process() else {
         return Ok(false);
     };
     kill_process(pid, signal)?;
-    while find_supervisor(config, host).is_some() {
+    while find_process().is_some() {
         std::thread::sleep(Duration::from_millis(20));
     }
     Ok(true)

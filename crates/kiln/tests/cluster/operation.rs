@@ -424,6 +424,26 @@ fn cluster_stops_after_its_data_directory_was_edited() {
 }
 
 #[test]
+fn cluster_stops_although_its_file_does_not_parse() {
+    let directory = start_cluster();
+    let pid = read_pid(&directory, "controller-z0m0-0");
+    let path = directory.get_config_path();
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path.with_file_name("other.toml"), "[").unwrap();
+    std::fs::write(&path, "[").unwrap();
+    let other_output = directory.run_command("cluster down --config=.kiln/other.toml");
+    let was_running = test_kill_process(pid).is_ok();
+    let output = directory.run_command("cluster down");
+    std::fs::write(&path, text).unwrap();
+    assert!(
+        was_running && !other_output.status.success(),
+        "{other_output:?}"
+    );
+    assert!(output.status.success(), "{output:?}");
+    assert!(test_kill_process(pid).is_err());
+}
+
+#[test]
 fn reload_follows_a_switched_directory_link_and_refuses_another_file() {
     let directory = ClusterDirectory::new();
     let run_script = |script| crate::storage::run_script(&directory, script);
