@@ -123,3 +123,19 @@ fn key_of_a_worker_cannot_read_the_call_log() {
     worker.kill().unwrap();
     worker.wait().unwrap();
 }
+
+#[test]
+#[should_panic(expected = "a gateway's key reads the call log")]
+fn known_issue_key_of_a_gateway_cannot_read_the_call_log() {
+    let directory = ClusterDirectory::new();
+    directory.read_output("cluster certificates tls");
+    directory.read_output(&build_start_command(&directory));
+    // A gateway loads its key in the same way.
+    let config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
+    let access = config.load_access().unwrap();
+    let reader = kiln_log::LogReader::new(&access, kiln_archive::Archive::in_memory());
+    assert!(
+        (0..30).all(|_| reader.list_live_calls().unwrap().unavailable_groups == [0]),
+        "a gateway's key reads the call log"
+    );
+}
