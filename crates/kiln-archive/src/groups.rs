@@ -12,6 +12,8 @@ use crate::{Archive, Error};
 pub(crate) const GROUPS: &str = "groups";
 /// The latest version is found with two listings of one page each.
 const VERSIONS_PER_PREFIX: u64 = 1000;
+/// The random bits of a host's id.
+const HOST_DISK_BITS: u32 = 32;
 
 /// One version of the table.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -59,6 +61,20 @@ pub struct Slot {
     /// The host that gets the slot once the other replicas are healthy, or 0.
     #[prost(fixed64, tag = 5)]
     pub successor_id: u64,
+}
+
+impl Slot {
+    /// Whether its host had the name of the host `host_id`, but another disk.
+    pub fn is_of_earlier_disk(&self, host_id: u64) -> bool {
+        let name_hash = host_id >> HOST_DISK_BITS;
+        name_hash != 0 && name_hash == self.host_id >> HOST_DISK_BITS && host_id != self.host_id
+    }
+}
+
+/// Draws the id for a new disk of the host `name`. Its high bits are a hash of `name`, and not 0.
+pub fn draw_host_id(name: &str) -> u64 {
+    let name_hash = (xxhash_rust::xxh3::xxh3_64(name.as_bytes()) >> HOST_DISK_BITS).max(1);
+    name_hash << HOST_DISK_BITS | rand::random::<u64>() >> (u64::BITS - HOST_DISK_BITS)
 }
 
 /// What a slot's latest process has reported.

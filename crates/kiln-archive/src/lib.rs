@@ -55,7 +55,7 @@ pub use callbacks::{
 pub use changes::{ChangeList, ERASURE_STREAM, RETENTION_STREAM};
 pub use erasure::DamagedPacks;
 pub use error::Error;
-pub use groups::{Group, GroupTable, Slot, SlotState};
+pub use groups::{Group, GroupTable, Slot, SlotState, draw_host_id};
 pub use manifest::{LoggedRecord, Manifest, build_manifest_path};
 pub use markers::Marker;
 pub use object_id::ObjectId;

@@ -98,7 +98,7 @@ impl Membership {
         options: &HostOptions,
     ) -> Result<Self> {
         let directory = config.get_host_directory(&record.name);
-        record.id = load_host_id(&directory)
+        record.id = load_host_id(&directory, &record.name)
             .with_context(|| format!("cannot keep the host's id in {}", directory.display()))?;
         record.start_unix_ms = kiln_net::read_unix_ms();
         record.version = record.start_unix_ms;
@@ -503,14 +503,14 @@ fn follow_registry(state: &Weak<Mutex<State>>) {
 }
 
 /// Reads the host's id, or draws one. An emptied disk makes a new host.
-fn load_host_id(directory: &Path) -> Result<u64> {
+fn load_host_id(directory: &Path, name: &str) -> Result<u64> {
     let path = directory.join(ID_FILE);
     match std::fs::read_to_string(&path) {
         Ok(text) => return Ok(u64::from_str_radix(text.trim(), 16)?),
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
         Err(error) => return Err(error.into()),
     }
-    let id = rand::random_range(1..=u64::MAX);
+    let id = kiln_archive::draw_host_id(name);
     std::fs::create_dir_all(directory)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     writeln!(file, "{id:016x}")?;

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kiln_archive::{Group, GroupTable, Slot};
+use kiln_archive::{Group, GroupTable, Slot, SlotState};
 use kiln_protocol::Timestamp;
 
 use super::{
@@ -29,7 +29,7 @@ const HANDOVER_MARGIN: Duration = Duration::from_secs(60);
 /// A host with the log role that seems to be alive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogHost {
-    /// Random and not 0. A host with a new disk has a new id.
+    /// From [`kiln_archive::draw_host_id`]. A host with a new disk has a new id.
     pub id: u64,
     /// The slot that its replicas have.
     pub zone: u32,
@@ -105,7 +105,7 @@ impl Planner {
         let host_ids =
             (table.groups.iter().flat_map(|group| &group.slots)).map(|slot| slot.host_id);
         self.absence_times = host_ids
-            .filter(|id| self.find_staying_host(*id).is_none() && !self.leaving_ids.contains(id))
+            .filter(|id| !self.is_running(*id))
             .map(|id| (id, *self.absence_times.get(&id).unwrap_or(&self.now)))
             .collect();
         for index in 0..table.groups.len() {
@@ -120,15 +120,19 @@ impl Planner {
         }
     }
 
-    /// Fills a slot of this zone that no process has claimed, or finds a successor for this host's.
+    /// Fills a slot of this zone that no process has claimed or whose disk this host has lost, or finds a
+    /// successor for this host's.
     fn plan_own_slot(&self, table: &mut GroupTable, index: usize) {
         let zone = self.own.zone as usize;
         let best_id =
             (self.choose_host(table, zone, MAX_REPLICAS_PER_HOST.into())).map_or(0, |host| host.id);
+        let can_recover = self.can_recover_slot(table, &table.groups[index]);
         let Some(slot) = table.groups[index].slots.get_mut(zone) else {
             return;
         };
-        if slot.process_id == 0 && !self.is_member(slot.host_id) {
+        if can_recover && slot.is_of_earlier_disk(self.own.id) {
+            reassign_slot(slot, self.own.id);
+        } else if slot.process_id == 0 && !self.is_member(slot.host_id) {
             if best_id == self.own.id || slot.host_id == self.own.id {
                 reassign_slot(slot, best_id);
             }
@@ -140,6 +144,25 @@ impl Planner {
                 slot.successor_id = if is_due { best_id } else { 0 };
             }
         }
+    }
+
+    /// Whether this host has room for a replica of `group`, and both peers run with their own disks.
+    /// Hosts that all start without their volumes must not replace the group with empty replicas.
+    fn can_recover_slot(&self, table: &GroupTable, group: &Group) -> bool {
+        let is_healthy_peer = |(zone, slot): &(usize, &Slot)| {
+            *zone != self.own.zone as usize
+                && slot.state() == SlotState::Ready
+                && self.is_running(slot.host_id)
+        };
+        !self.own.is_leaving
+            && count_replicas(table, self.own.id) < MAX_REPLICAS_PER_HOST.into()
+            && group
+                .slots
+                .iter()
+                .enumerate()
+                .filter(is_healthy_peer)
+                .count()
+                == REPLICA_COUNT - 1
     }
 
     fn should_seal(&self, table: &GroupTable, group: &Group) -> bool {
@@ -253,6 +276,10 @@ impl Planner {
         let absent_since = self.absence_times.get(&id).filter(|_| id != 0);
         self.find_staying_host(id).is_some()
             || absent_since.is_some_and(|&time| self.now < time + ABSENCE_TIMEOUT)
+    }
+
+    fn is_running(&self, id: u64) -> bool {
+        self.find_staying_host(id).is_some() || self.leaving_ids.contains(&id)
     }
 
     fn find_staying_host(&self, id: u64) -> Option<&LogHost> {

@@ -47,6 +47,10 @@ fn build_archive_settings(root: &tempfile::TempDir) -> kiln_archive::Settings {
 
 impl Pool {
     fn start() -> Self {
+        Self::start_hosts([10, 11, 12])
+    }
+
+    fn start_hosts(ids: [u64; 3]) -> Self {
         let root = tempfile::tempdir().unwrap();
         let archive = Archive::open(&build_archive_settings(&root)).unwrap();
         let mut pool = Self {
@@ -57,7 +61,7 @@ impl Pool {
             dialled_ids: HashMap::new(),
             reader: LogReader::new(&Default::default(), archive),
         };
-        (10..13).for_each(|id| pool.start_host(id));
+        ids.into_iter().for_each(|id| pool.start_host(id));
         pool.wait_until(|pool| pool.writer.can_open(read_clock()));
         pool
     }
@@ -369,6 +373,29 @@ fn hosts_put_back_the_table_that_a_restore_has_lost() {
     (10..13).for_each(|id| pool.start_host(id));
     pool.close_call(&call);
     assert_eq!(pool.count_records(call.call_id), 2);
+    pool.stop_all_hosts();
+}
+
+#[test]
+fn call_survives_a_failure_after_a_host_has_returned_without_its_disk() {
+    let [old_id, new_id] = [(); 2].map(|()| {
+        let mut ids = std::iter::repeat_with(|| kiln_archive::draw_host_id("c"));
+        ids.find(|id| *id as u32 % 10 == 2).unwrap()
+    });
+    let mut pool = Pool::start_hosts([10, 11, old_id]);
+    let has_ready_slot = |pool: &Pool, id| {
+        let slots = &pool.read_table().groups[0].slots;
+        slots[2].host_id == id && slots.iter().all(|slot| slot.state() == SlotState::Ready)
+    };
+    pool.wait_until(|pool| has_ready_slot(pool, old_id));
+    let call = pool.open_call();
+    pool.stop_host(old_id);
+    pool.start_host(new_id);
+    pool.wait_until(|pool| has_ready_slot(pool, new_id));
+    pool.stop_host(11);
+    pool.append_record(&call);
+    pool.start_host(11);
+    pool.close_call(&call);
     pool.stop_all_hosts();
 }
 

@@ -216,6 +216,28 @@ fn absent_host_loses_its_group_but_never_its_slot() {
     assert_eq!(pool.list_groups(), [[20, 21, 22], [20, 11, 12]]);
 }
 
+/// Returns the id of the host in `zone` after `disk_index` losses of its disk.
+fn build_named_id(zone: u64, disk_index: u64) -> u64 {
+    (zone + 1) << 32 | (10 * disk_index + zone)
+}
+
+#[test]
+fn host_that_has_lost_its_disk_takes_its_slot_again_unless_a_peer_has_too() {
+    for (lost_zones, expected_disks) in [(0..1, [1, 0, 0]), (0..2, [0, 0, 0]), (0..3, [0, 0, 0])] {
+        let mut pool = Pool {
+            call_duration_s: 1000,
+            ..Default::default()
+        };
+        (0..3).for_each(|zone| pool.add_host(build_named_id(zone, 0)));
+        (0..10).for_each(|_| pool.run_step());
+        pool.hosts.drain(..lost_zones.end as usize);
+        lost_zones.for_each(|zone| pool.add_host(build_named_id(zone, 1)));
+        (0..60).for_each(|_| pool.run_step());
+        let expected = [0, 1, 2].map(|zone| build_named_id(zone, expected_disks[zone as usize]));
+        assert_eq!(pool.list_groups()[0], expected);
+    }
+}
+
 #[test]
 fn loss_of_a_zone_changes_no_group() {
     let mut pool = Pool::start(10);
