@@ -16,20 +16,20 @@
 //! | Any other value | Always |
 //! | Absent | If it has no `claim` label or was transferred |
 
+mod lease;
 mod retries;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kiln_archive::Archive;
 use kiln_consent::build_notification_key;
 use kiln_consent::sequence::{is_by_person, is_same_action};
 use kiln_net::read_unix_ms;
 use kiln_protocol::CallId;
 use kiln_protocol::sequence::{Entry, EntryKind};
 use kiln_protocol::worker::{ToolRequest, ToolResponse, ToolStatus};
-use serde::{Deserialize, Serialize};
 
+pub use self::lease::ExecutorLease;
 use self::retries::Retries;
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records};
 use crate::later_calls::{CallSnapshot, find_subject_key};
@@ -42,16 +42,6 @@ const MAX_BATCH_SIZE: usize = 64;
 /// The delay before the second attempt. It doubles with each further one.
 const MIN_RETRY_DELAY_MS: u64 = 5_000;
 const MAX_ATTEMPT_COUNT: usize = 10;
-const LEASE_COLLECTION: &str = "executor";
-const LEASE_NAME: &str = "lease";
-const LEASE_DURATION_MS: u64 = 60_000;
-
-/// Spares all but one executor the work. Safety does not depend on it.
-#[derive(Deserialize, Serialize)]
-struct Lease {
-    name: String,
-    unix_ms: u64,
-}
 
 /// A stored release or resend that is not yet used.
 struct Attempt {
@@ -107,25 +97,12 @@ impl Executor {
         }
     }
 
-    /// Takes or renews the lease for `name`, unless another executor has it. Returns whether it did.
-    pub fn acquire_lease(archive: &Archive, name: &str) -> Result<bool, Error> {
-        let unix_ms = read_unix_ms();
-        let lease = crate::read_json::<Lease>(archive, LEASE_COLLECTION, LEASE_NAME);
-        if (Error::collect_damage(lease, &mut Vec::new())?.flatten()).is_some_and(|lease| {
-            lease.name != name && lease.unix_ms.abs_diff(unix_ms) < LEASE_DURATION_MS
-        }) {
-            return Ok(false);
-        }
-        let lease = Lease {
-            name: name.into(),
-            unix_ms,
-        };
-        let json = serde_json::to_vec(&lease).map_err(std::io::Error::from)?;
-        archive.replace_document(LEASE_COLLECTION, LEASE_NAME, json.into())?;
-        Ok(true)
+    fn is_superseded(&self) -> Result<bool, Error> {
+        Ok(ExecutorLease::read_other(self.admin.reader.archive(), &self.name)?.is_some())
     }
 
     /// Advances each deferred action once, oldest call first. Repeat it while the archive lists any.
+    /// It ends early if another executor has the [`ExecutorLease`].
     pub fn run_pass(&mut self, tools: &dyn ToolRunner) -> Result<(), Error> {
         let archive = self.admin.reader.archive().clone();
         let call_ids = archive.list_deferred_calls()?;
@@ -137,7 +114,7 @@ impl Executor {
         };
         let mut snapshot = Arc::new(self.admin.take_uncached_snapshot(first_id)?);
         let mut remaining_ids = &call_ids[..];
-        while !remaining_ids.is_empty() && Self::acquire_lease(&archive, &self.name)? {
+        while !remaining_ids.is_empty() && !self.is_superseded()? {
             let batch;
             (batch, remaining_ids) =
                 remaining_ids.split_at(self.batch_size.min(remaining_ids.len()));

@@ -48,7 +48,7 @@ pub use access_log::{Access, AccessKind, AccessList};
 pub use audit::{AuditEntry, AuditEvent, RelatedEvent};
 pub use erasure::{ErasureReport, ErasureTarget};
 pub use error::Error;
-pub use executor::Executor;
+pub use executor::{Executor, ExecutorLease};
 pub use monitoring::{spawn_host_endpoint, spawn_monitoring_endpoint};
 pub use operators::{Operator, Role};
 pub use parked::{ActionList, ActionQuery};

@@ -51,7 +51,7 @@ impl Executor {
         let (mut remaining_ids, mut batch_size) = (&call_ids[..], 1);
         while !remaining_ids.is_empty()
             && started_at.elapsed() < MAX_PASS_DURATION
-            && Self::acquire_lease(&archive, &self.name)?
+            && !self.is_superseded()?
         {
             let batch;
             (batch, remaining_ids) = remaining_ids.split_at(batch_size.min(remaining_ids.len()));

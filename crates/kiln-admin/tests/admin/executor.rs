@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use kiln_admin::detail::{ActionDetail, ActionState, ParkReason};
-use kiln_admin::{Decision, Error, Executor, ToolAttempt, ToolRunner};
+use kiln_admin::{Decision, Error, Executor, ExecutorLease, ToolAttempt, ToolRunner};
 use kiln_protocol::dialogue::AgentId;
 use kiln_protocol::record::{CloseReason, MissingCause};
 use kiln_protocol::sequence::{Append, EntryKind, Operator};
@@ -306,10 +306,27 @@ fn release_of_a_crashed_attempt_is_used_after_a_resend_and_never_retracted() {
 fn lease_keeps_other_executors_idle() {
     let (fixture, _) = create_admin(&[]);
     defer_action(&fixture, 1);
-    assert!(Executor::acquire_lease(&fixture.archive, "other").unwrap());
+    assert!(ExecutorLease::acquire(&fixture.archive, "other", true).unwrap());
     let tools = Tools::new(Some(ToolStatus::Succeeded));
     run_passes(&fixture, &tools);
     assert_eq!(tools.summarize_requests(), (vec![], 0));
+}
+
+#[test]
+fn lease_passes_to_a_ready_executor_from_one_that_is_not_ready_or_silent() {
+    let (fixture, _) = create_admin(&[]);
+    let acquire =
+        |name, is_ready| ExecutorLease::acquire(&fixture.archive, name, is_ready).unwrap();
+    assert!(acquire("isolated", false) && !acquire("draining", false));
+    assert!(acquire("ready", true) && !acquire("isolated", false) && !acquire("other", true));
+
+    let unix_ms = kiln_net::read_unix_ms() - 20_000;
+    let lease = format!(r#"{{"name":"ready","unix_ms":{unix_ms},"is_ready":true}}"#);
+    (fixture
+        .archive
+        .replace_document("executor", "lease", lease.into()))
+    .unwrap();
+    assert!(acquire("other", true));
 }
 
 fn defer_report(fixture: &Fixture, index: u64, age_minutes: u64) -> String {

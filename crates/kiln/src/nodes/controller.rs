@@ -45,7 +45,7 @@ pub(crate) fn run(context: &NodeContext, prompts: kiln_agent::Prompts) -> Result
     let node = context.start_node_with_reload(move |context| {
         Ok(sender.send(load_settings(context)?.admission)?)
     })?;
-    super::executor::spawn_executor(context)?;
+    super::executor::spawn_executor(context, node.handle())?;
     let webhook = super::desks::open_transfer_webhook(&context.config)?;
     Ok(kiln_controller::run(
         settings, &reloads, webhook, node, &prompts,
