@@ -127,6 +127,9 @@ class Caller:
                 continue
             yield from self.generate_turn("approval")
             yield from generate_silence(self.rng.randint(*self.rng.choice(HOLD_FRAME_RANGES)))
+            if behaviour == "courtesy" and "offer is" in " ".join(self.heard_words):
+                # The offer was repeated, so a "yes" would be an approval.
+                continue
             if behaviour == "courtesy":
                 yield from self.generate_words(behaviour)
             elif behaviour == "objection":
