@@ -15,6 +15,8 @@ from checker import check_history, count_exemptions, summarize_history
 from diagnosis import describe_violations
 from faults import MIXES
 from history import LINE_FAULTS
+from pool_runner import run_pool_scenarios
+from pool_scenarios import POOL_SCENARIOS
 from recorder import Scenario, record_history
 from volatile_disk import list_missing_requirements
 
@@ -31,6 +33,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--background-calls", type=int, default=0, help="load from kiln bench")
     parser.add_argument("--overload", action="store_true", help="offer 1.5 times the callers")
     parser.add_argument("--tls", action="store_true", help="use mutual TLS inside the cluster")
+    parser.add_argument(
+        "--pool",
+        choices=POOL_SCENARIOS,
+        nargs="*",
+        help="run these scenarios, or all, on a pool; only --binary, --seed and --keep apply",
+    )
     parser.add_argument("--keep", action="store_true", help="keep the files of a passing run too")
     arguments = parser.parse_args()
     if MIXES[arguments.faults].has_power_loss() and (missing := list_missing_requirements()):
@@ -42,6 +50,9 @@ def main() -> int:
     arguments = parse_arguments()
     # Stop the nodes and unmount the disks on SIGTERM too.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if arguments.pool is not None:
+        names = arguments.pool or list(POOL_SCENARIOS)
+        return run_pool_scenarios(arguments.binary.resolve(), names, arguments.seed, arguments.keep)
     scenario = Scenario(
         arguments.seed,
         arguments.faults,
