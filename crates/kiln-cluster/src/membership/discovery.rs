@@ -22,6 +22,9 @@ use crate::topology::{
 const COLLECTION: &str = "hubs";
 /// Each of these connections brings the whole list, so the next starts only after this delay.
 const DIAL_INTERVAL: Duration = Duration::from_millis(20);
+/// Exceeds the time in which the hubs find that a host has failed.
+const NAME_TIMEOUT: Duration = Duration::from_secs(8);
+const NAME_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// In the reason of a failed connection: the peer runs, and the handshake failed.
 const REFUSAL_TEXTS: [&str; 5] = [
     "certificate",
@@ -241,7 +244,7 @@ pub(super) fn fetch_update(
 }
 
 /// Asks the hosts of `config`, and then those of the registry. Fails if none answers and the registry cannot be read.
-pub(super) fn find_cluster(config: &ClusterConfig) -> Result<Option<Update>> {
+fn find_cluster(config: &ClusterConfig) -> Result<Option<Update>> {
     let (access, known_addresses) = (config.load_access()?, list_known_addresses(config));
     let known_result = fetch_update(known_addresses, &access);
     if let Ok(Some(update)) = known_result {
@@ -260,16 +263,40 @@ pub(crate) fn fetch_host_list(config: &ClusterConfig) -> Result<Vec<HostRecord>>
         .unwrap_or_default())
 }
 
+fn list_other_running_hosts(own: &HostRecord, update: &Update) -> Vec<HostRecord> {
+    let mut records = update.list_records();
+    records.retain(|record| {
+        record.state().is_running() && (record.id, &record.name) != (own.id, &own.name)
+    });
+    records
+}
+
+/// Like [`find_cluster`], but waits while a host with the name of `own` may have failed undetected.
+pub(super) fn find_cluster_to_join(
+    config: &ClusterConfig,
+    own: &HostRecord,
+) -> Result<Option<Update>> {
+    let deadline = Instant::now() + NAME_TIMEOUT;
+    loop {
+        let update = find_cluster(config)?;
+        let is_name_used = (update
+            .iter()
+            .flat_map(|update| list_other_running_hosts(own, update)))
+        .any(|record| record.name == own.name);
+        if !is_name_used || Instant::now() >= deadline {
+            return Ok(update);
+        }
+        std::thread::sleep(NAME_POLL_INTERVAL);
+    }
+}
+
 /// Fails if the host `own`, whose settings have `setting_digests`, must not join the cluster that `update` describes.
 pub(super) fn check_join(
     own: &HostRecord,
     setting_digests: Option<&BTreeMap<String, u32>>,
     update: &Update,
 ) -> Result<()> {
-    let mut running = update.list_records();
-    running.retain(|record| {
-        record.state().is_running() && (record.id, &record.name) != (own.id, &own.name)
-    });
+    let running = list_other_running_hosts(own, update);
     if let Some(other) = running.iter().find(|record| record.name == own.name) {
         bail!(
             "--host {}: the running host at {} has this name; pass another with --host or KILN_HOST",

@@ -15,7 +15,7 @@ use kiln_protocol::{ConnectionId, Message, Timestamp, ZONE_COUNT};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::demand::{Demand, count_needed_hosts_per_zone};
-use self::discovery::{Registration, Registry, check_join, find_cluster};
+use self::discovery::{Registration, Registry, check_join, find_cluster_to_join};
 pub(crate) use self::discovery::{fetch_host_list, parse_discovery};
 pub use self::publish::GatewayFormat;
 pub(crate) use self::record::HostList;
@@ -343,7 +343,7 @@ impl State {
         // A host that has run before has seen the archive, so a missing one is an outage.
         let may_create_archive = own.is_listening && !directory.join(LAST_HOSTS_FILE).exists();
         let uses_archive = self.config.settings.discovery.is_none() || own.log_replica_count > 0;
-        let mut result = find_cluster(&self.config);
+        let mut result = find_cluster_to_join(&self.config, own);
         let is_archive_missing = |error: &anyhow::Error| {
             matches!(
                 error.downcast_ref(),
@@ -363,7 +363,7 @@ impl State {
             })
         {
             Archive::create(&self.config.load_archive_settings()?)?;
-            result = find_cluster(&self.config);
+            result = find_cluster_to_join(&self.config, own);
         }
         match result? {
             Some(update) => {

@@ -365,6 +365,27 @@ fn host_with_other_settings_or_certificates_or_a_used_name_is_refused() {
 }
 
 #[test]
+fn failed_host_returns_at_once_without_its_disk_and_recovers_its_replica() {
+    let mut hosts = Hosts::start_pool_cluster("");
+    hosts.start_pool_hosts(0..3);
+    hosts.wait_for_rating(30);
+    hosts.stop_hosts(2..3, Signal::KILL);
+    let data_directory = hosts.directory.0.path().join(".kiln/data");
+    std::fs::rename(
+        data_directory.join("host-h2"),
+        hosts.directory.0.path().join("lost"),
+    )
+    .unwrap();
+    hosts.start_pool_hosts(2..3);
+    wait_until(|| {
+        let supervisor = hosts.supervisors.get_mut("h2").unwrap();
+        assert_eq!(supervisor.try_wait().unwrap(), None);
+        data_directory.join("host-h2/log-group-1024").exists()
+    });
+    hosts.wait_for_rating(30);
+}
+
+#[test]
 fn pool_group_that_has_lost_two_hosts_is_reported_until_it_is_forgotten() {
     let mut hosts = Hosts::start_pool_cluster("");
     hosts.start_pool_hosts(0..3);
