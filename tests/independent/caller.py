@@ -190,6 +190,8 @@ class Caller:
             return self.answer_confirmation(text)
         if text.endswith(("soon as i can?", "soon as i can, press 1.")):
             return "deferral"
+        if text.endswith("the code?"):
+            return "denial"
         if "reference" in text:
             return self.rng.choice(["goodbye", "payout", "question"])
         if "approve" in text or "our offer" in text:

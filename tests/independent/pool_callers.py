@@ -46,8 +46,6 @@ class CancellingCaller(PlainCaller):
 
     def choose_intent(self) -> str:
         intent = super().choose_intent()
-        if self.has_heard("what is the code?"):
-            return "refusal"
         if intent in ("payout", "description"):
             has_asked = any(word.intent == "objection" for word in self.call.words)
             return "goodbye" if has_asked else "objection"

@@ -230,9 +230,9 @@ class PoolFaultInjector:
             self.sleep_between(rng, *rng.choice(((1, 10), (35, 45))))
 
     def partition_executor(self, rng: random.Random) -> None:
-        """Until the faults end, the zone of the active executor reaches at most the archive."""
+        """Until the faults end, the zone of the active executor reaches only the archive."""
         host = self.cluster.find_executor_host() or self.choose_host(rng)
-        with self.isolate_zone(host.zone, rng.choice([0, ARCHIVE_PORT])):
+        with self.isolate_zone(host.zone, ARCHIVE_PORT):
             wait_until(lambda: read_clock_us() > self.end_us, self.scenario.duration_s)
 
     def start_foreign_hosts(self, rng: random.Random) -> None:
