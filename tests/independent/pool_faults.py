@@ -52,12 +52,13 @@ class PoolFaultInjector:
 
     def run_track(self, track: Track) -> None:
         rng = random.Random(f"{self.seed}-{track.steps}")
+        end_us = min(self.end_us, read_clock_us() + track.end_s * 1e6)
         time.sleep(track.start_s)
         while True:
             for name in rng.sample(track.steps, len(track.steps)):
                 step: Callable[[random.Random], None] = getattr(self, name)
                 with contextlib.nullcontext() if name in OUTAGE_STEPS else self.host_lock:
-                    if read_clock_us() >= self.end_us or self.cluster.errors:
+                    if read_clock_us() >= end_us or self.cluster.errors:
                         return
                     with self.record_fault(f"step {name}"):
                         step(rng)

@@ -1,5 +1,6 @@
 """The scenarios of `run_check.py --pool`."""
 
+import math
 from dataclasses import dataclass
 from typing import Literal
 
@@ -14,6 +15,8 @@ class Track:
     steps: tuple[str, ...]
     interval_range_s: tuple[float, float]
     start_s: float = 0
+    # No step starts later.
+    end_s: float = math.inf
 
 
 @dataclass(frozen=True)
@@ -55,7 +58,7 @@ POOL_SCENARIOS = {
     ),
     "reports": PoolScenario(
         (
-            Track(HOST_STEPS, (5, 15)),
+            Track(HOST_STEPS, (2, 8), start_s=10, end_s=60),
             Track(("fail_claims_system",), (300, 300), start_s=10),
             Track(("partition_executor",), (0, 0), start_s=100),
         ),
