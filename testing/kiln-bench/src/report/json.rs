@@ -72,7 +72,7 @@
 //! | Filler | A fixed prompt precedes the reply |
 //! | Barge-in to silence | The start of the caller's first frame to the end of the agent's last |
 //! | Frame acknowledgement | From when a frame is due at the platform's edge to its acknowledgement |
-//! | Leg outage | The start of a fault to each new carrier leg. On SIP, `silent_leg_outage_ms` counts only those whose old gateway had sent no RTP for 200 ms, and so no planned move |
+//! | Leg outage | The start of a fault to each new carrier leg. On SIP, `silent_leg_outage_ms` counts only those whose old gateway had sent no RTP for 200 ms, and from its last packet if that followed the start. A planned move late in a fault is long only in the first figure |
 //! | Shed call | In a fault with a `target_share`, or a `capacity_share` below 1, the caller hears the gateway's apology within 3 s of the fault or of the agent's last sound, or in her first pause of 4.5 s after those. A native call needs only its client's event. Otherwise the call is dropped |
 //! | Dropped call | The platform loses, ends or transfers an admitted call unasked, or the caller hangs up after dead air. An ending is asked for by a goodbye, by her agreement to a later payment, or by her withdrawal of an approval, if the agent's reply to it announces a transfer |
 //! | Dead work | The share of busy `reasoning` and `tts` slot time spent on attempts that were already invalid |

@@ -349,9 +349,9 @@ impl<B: Behavior> Session<B> {
                 self.uplink.is_hit_by_fault |= fault_age.is_some();
                 self.note_failover(time, metrics);
             }
-            TransportEventKind::SilentLegLeft => {
+            TransportEventKind::SilentLegLeft(silence) => {
                 if let Some(fault_age) = fault_age {
-                    metrics.silent_leg_outage.record(fault_age);
+                    metrics.silent_leg_outage.record(fault_age.min(*silence));
                 }
             }
             TransportEventKind::LegReplaced => {

@@ -136,8 +136,8 @@ pub enum TransportEventKind {
     Resumed,
     /// The carrier leg moved to another gateway.
     LegReplaced,
-    /// Precedes the `LegReplaced` of a leg whose gateway had stopped sending RTP.
-    SilentLegLeft,
+    /// Precedes the `LegReplaced` of a leg whose gateway had sent no RTP for this long.
+    SilentLegLeft(std::time::Duration),
     /// The next frames go to the gateway with this listener. It follows `Answered` and `LegReplaced`.
     GatewayAssigned(SocketAddr),
     /// A copy of the next frames goes to the gateway with this listener, or to none.

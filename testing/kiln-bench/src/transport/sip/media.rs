@@ -159,10 +159,10 @@ impl MediaSockets {
             .is_some()
     }
 
-    /// Returns whether the call's gateway has stopped sending.
-    pub fn is_peer_silent(&mut self, key: CallKey, now: Timestamp) -> bool {
-        (self.streams.get_mut(key.0))
-            .is_some_and(|stream| now - stream.received_at >= SILENCE_TIMEOUT)
+    /// Returns the time since the last packet of the call's gateway, if that has stopped sending.
+    pub fn measure_peer_silence(&mut self, key: CallKey, now: Timestamp) -> Option<Duration> {
+        let silence = now - self.streams.get_mut(key.0)?.received_at;
+        (silence >= SILENCE_TIMEOUT).then_some(silence)
     }
 
     /// Starts the call's stream or moves it to `peer`.

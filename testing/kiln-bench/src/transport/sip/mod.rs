@@ -363,8 +363,11 @@ impl SipTransport {
                 call.dialog.target_uri = request.get_contact()?.to_owned();
                 call.dialog.peer = source;
                 if !is_retransmission {
-                    if call.is_admitted && self.network.media.is_peer_silent(key, read_clock()) {
-                        (self.network.events).push(key, TransportEventKind::SilentLegLeft);
+                    if call.is_admitted
+                        && let Some(silence) =
+                            self.network.media.measure_peer_silence(key, read_clock())
+                    {
+                        (self.network.events).push(key, TransportEventKind::SilentLegLeft(silence));
                     }
                     self.network.media.set_peer(
                         key,
