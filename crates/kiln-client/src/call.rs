@@ -81,6 +81,8 @@ pub(crate) struct Call {
     pub tried_connections: SmallVec<[usize; 2]>,
     pub resume_counter: u32,
     /// From the latest `EndCall`.
+    pub turn_end_clock_us: Option<u64>,
+    /// From the latest `EndCall`.
     pub transfer: Option<Box<Transfer>>,
 }
 
@@ -110,6 +112,7 @@ impl Call {
             lease: Lease::default(),
             tried_connections: SmallVec::new(),
             resume_counter: 0,
+            turn_end_clock_us: None,
             transfer: None,
             is_failing_over: false,
         }

@@ -6,8 +6,8 @@ use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::Ending;
 use kiln_protocol::record::{ConsentStepKind, EpochCause, Record, record::Kind};
 
-use super::Call;
 use super::turn::{OpenTurn, Wait};
+use super::{Call, Client};
 use crate::due_prompt::DuePrompt;
 use crate::timing::to_duration;
 use crate::{Context, PromptKind, Prompts};
@@ -149,6 +149,15 @@ impl Silence {
 }
 
 impl Call {
+    /// Returns whether the caller's turn is over, so that audio could start now.
+    pub fn has_turn_ended(&mut self, context: &Context) -> bool {
+        let turn = self.assess_turn(context);
+        self.client == Client::Streaming
+            && self.recognizer.is_idle()
+            && (self.find_gate_wait(turn.as_ref()))
+                .is_none_or(|wait| self.has_wait_ended(wait, context.now))
+    }
+
     pub(super) fn advance_silence(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
         if turn.is_some_and(|turn| turn.input.transcript.len() > MAX_TRANSCRIPT_BYTES)
             || self.recognizer.iter_pending().count() > MAX_PENDING_UTTERANCES

@@ -183,6 +183,7 @@ impl<Id: Copy + Eq> Client<Id> {
             (Kind::RequestBacklog(_), _) => self.send_backlog(now, handle),
             (Kind::EndCall(end_call), state) if !call.has_answered_end_request(end_call) => {
                 call.transfer.clone_from(&end_call.transfer);
+                call.turn_end_clock_us = end_call.turn_end_clock_us;
                 if let State::Attached(route) = state
                     && end_call.may_move()
                     && call.owner_number.is_some()

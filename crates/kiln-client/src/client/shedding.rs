@@ -14,6 +14,18 @@ impl<Id: Copy + Eq> Client<Id> {
         (self.calls.get(handle.index())).is_some_and(|call| call.withheld_from.is_some())
     }
 
+    /// If the caller's turn had ended when the call was shed, counts the frames that the controller had
+    /// not handled. Without a sound in those, she can be told at once.
+    pub fn count_frames_after_turn(&mut self, handle: CallHandle) -> Option<u32> {
+        let call = self.calls.get_mut(handle.index())?;
+        let clock_us = call.turn_end_clock_us?;
+        let frames = (self.retention).gather_frames(&mut call.unacknowledged_frames);
+        let later_frames = frames
+            .iter()
+            .filter(|frame| frame.client_clock_us >= clock_us);
+        Some(later_frames.count() as u32)
+    }
+
     pub(super) fn withhold_input(&mut self, handle: CallHandle) {
         let call = &mut self.calls[handle.index()];
         call.withheld_from.get_or_insert(call.next_sequence);

@@ -9,9 +9,11 @@ use kiln_call::Call;
 use kiln_liveness::{Budget, Resource};
 use kiln_log::Priority;
 use kiln_media::Route;
+use kiln_protocol::Timestamp;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{EndCall, RequestBacklog};
+use kiln_protocol::node::Stage;
 use kiln_protocol::record::CloseReason;
 
 use super::Controller;
@@ -27,6 +29,15 @@ const MAX_DEFERRED_FRAME_COUNT: usize = 500;
 const MAX_WAITING_BACKLOG_COUNT: usize = 16;
 /// How long a shed call stays hosted for a carrier that answers the end of its stream with another.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A call whose turn lasts this much longer is spared, because the shortage may be over by its end.
+const TURN_END_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A call that is shed once its caller's turn has ended.
+pub(super) struct PendingShed {
+    resource: Resource,
+    capacity: u32,
+    expires_at: Timestamp,
+}
 
 /// The state of a call that has been shed.
 pub(super) struct ShedCall {
@@ -68,10 +79,20 @@ impl ShedCall {
     }
 }
 
+impl HostedCall {
+    fn can_shed(&self) -> bool {
+        self.call.as_deref().is_some_and(Call::can_shed)
+            && self.frame_count > 0
+            && self.paths.get_playout_route().is_some()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Shedding {
     /// The indexes of the shed calls that may still have a backlog, in the order of their shedding.
     indexes: Vec<usize>,
+    /// The indexes of the calls that may have a `pending_shed`.
+    pending_indexes: Vec<usize>,
     /// The backlogs that may be requested now.
     backlog_allowance: f64,
     /// Whether a backlog waited for room at the last scan. New calls are refused meanwhile.
@@ -101,6 +122,7 @@ impl Controller {
         if self.writer.is_congested() {
             self.update_priorities();
         }
+        self.shed_pending_calls();
         for (log_group, capacity) in Vec::from_iter(self.writer.list_capacities()) {
             self.shed_calls(Resource::Log, capacity, |hosted| {
                 hosted.call_id.log_group() == log_group
@@ -140,43 +162,78 @@ impl Controller {
         uses_resource: impl Fn(&HostedCall) -> bool,
     ) {
         let mut indexes = self.calls.find_indexes(|hosted| {
-            self.admission.reservations.has_slot(hosted.handle.index()) && uses_resource(hosted)
+            self.admission.reservations.has_slot(hosted.handle.index())
+                && hosted.pending_shed.is_none()
+                && uses_resource(hosted)
         });
         // A resource that serves nobody is down, and shedding would help no call.
         if capacity == 0 || indexes.len() <= capacity as usize {
             return;
         }
-        let is_cpu = resource == Resource::ControllerCpu;
         let excess_count = indexes.len() - (KEPT_SHARE * f64::from(capacity)).ceil() as usize;
-        indexes.retain(|index| {
-            let hosted = &self.calls[*index];
-            hosted.call.as_deref().is_some_and(Call::can_shed)
-                && hosted.frame_count > 0
-                && hosted.paths.get_playout_route().is_some()
-        });
+        indexes.retain(|index| self.calls[*index].can_shed());
         indexes.sort_by_cached_key(|index| std::cmp::Reverse(self.calls[*index].call_id.unix_ms()));
         indexes.truncate(excess_count);
-        let (name, call_count) = (resource.name(), indexes.len());
-        if call_count > 0 {
+        if !indexes.is_empty() {
             tracing::warn!(
-                resource = name,
+                resource = resource.name(),
                 capacity,
-                call_count,
+                call_count = indexes.len(),
                 "shedding the newest calls"
             );
-            *self.metrics.shed_counts.entry(name).or_default() += call_count as u64;
         }
-        let cause = format!(
-            "shed, because `{name}` could serve only {capacity} of this controller's calls"
-        );
+        // A turn needs these pools only at its end, which a gateway cannot recognize.
+        let may_wait = matches!(resource, Resource::Pool(Stage::Reasoning | Stage::Tts));
         for index in indexes {
-            _ = self.shed_call(index, &cause, is_cpu);
+            if may_wait && !self.has_turn_ended(index) {
+                self.calls[index].pending_shed = Some(Box::new(PendingShed {
+                    resource,
+                    capacity,
+                    expires_at: self.context.now + TURN_END_TIMEOUT,
+                }));
+                self.shedding.pending_indexes.push(index);
+            } else {
+                _ = self.shed_call(index, resource, capacity);
+            }
         }
     }
 
-    fn shed_call(&mut self, index: usize, cause: &str, may_move: bool) -> Result<(), Removed> {
+    fn shed_pending_calls(&mut self) {
+        for index in std::mem::take(&mut self.shedding.pending_indexes) {
+            let Some(pending) = (self.calls.get_mut(index))
+                .and_then(|hosted| hosted.pending_shed.take().filter(|_| hosted.can_shed()))
+            else {
+                continue;
+            };
+            if self.has_turn_ended(index) {
+                _ = self.shed_call(index, pending.resource, pending.capacity);
+            } else if self.context.now < pending.expires_at {
+                self.calls[index].pending_shed = Some(pending);
+                self.shedding.pending_indexes.push(index);
+            }
+        }
+    }
+
+    fn has_turn_ended(&mut self, index: usize) -> bool {
+        self.select_call(index);
+        (self.calls[index].call.as_mut()).is_some_and(|call| call.has_turn_ended(&self.context))
+    }
+
+    fn shed_call(
+        &mut self,
+        index: usize,
+        resource: Resource,
+        capacity: u32,
+    ) -> Result<(), Removed> {
+        let turn_end_clock_us =
+            (self.has_turn_ended(index)).then_some(self.context.client_clock_us);
         let hosted = &mut self.calls[index];
         let route = hosted.paths.get_playout_route().ok_or(Removed)?;
+        let name = resource.name();
+        *self.metrics.shed_counts.entry(name).or_default() += 1;
+        let cause = format!(
+            "shed, because `{name}` could serve only {capacity} of this controller's calls"
+        );
         hosted.shed = Some(Box::new(ShedCall {
             route,
             phase: Phase::Telling,
@@ -189,12 +246,13 @@ impl Controller {
         // The close waits for the backlog, and the caller may redial before it.
         self.announce_dropped_caller(index, CloseReason::PlatformFailure);
         self.suspend_playout(index, Some(route))?;
-        self.drive_call(index, |call, context| call.shed(cause, context))?;
+        self.drive_call(index, |call, context| call.shed(&cause, context))?;
         let end_call = EndCall {
             transfer: None,
             reason: CloseReason::PlatformFailure.into(),
             is_shed: Some(true),
-            may_move: Some(may_move),
+            may_move: Some(resource == Resource::ControllerCpu),
+            turn_end_clock_us,
         };
         // A copy of the audio would otherwise feed the log in the owner's place.
         for route in self.calls[index].paths.iter_routes() {

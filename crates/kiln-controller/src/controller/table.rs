@@ -40,6 +40,7 @@ pub(super) struct HostedCall {
     pub client_clock_us: u64,
     pub agent: crate::agents::CallAgent,
     pub shed: Option<Box<super::shedding::ShedCall>>,
+    pub pending_shed: Option<Box<super::shedding::PendingShed>>,
     /// Each with the record count at which it is due, in log order.
     pub continuations: VecDeque<(u32, Continuation)>,
     /// `None` until a takeover completes.
@@ -85,6 +86,7 @@ impl HostedCall {
             has_open_source: false,
             hang_up_confirmed_at: Timestamp::ZERO,
             shed: None,
+            pending_shed: None,
         }
     }
 }

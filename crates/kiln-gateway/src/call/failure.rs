@@ -21,6 +21,8 @@ const HANG_UP_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const MOVED_CALL_TIMEOUT: Duration = Duration::from_secs(40);
 /// How much longer a stalled Twilio stream stays open in an outage of every controller or of the log.
 const OUTAGE_STREAM_TIMEOUT: Duration = Duration::from_secs(12);
+/// The controller may not have detected a sound that began this shortly before its last frame.
+const ONSET_DURATION: Duration = Duration::from_millis(200);
 
 impl Call {
     /// Lets the caller of a stalled call go. The call stays until its frames are logged.
@@ -65,6 +67,11 @@ impl Call {
             return;
         }
         self.media.clear_audio(now, &mut self.timeline);
+        if let Some(frame_count) = context.driver.client.count_frames_after_turn(self.handle)
+            && self.caller_silence >= FRAME_DURATION * frame_count + ONSET_DURATION
+        {
+            self.caller_silence = Duration::MAX;
+        }
         self.start_apology(now, context);
         if let Some(apology) = &mut self.apology {
             apology.is_final = true;

@@ -4,7 +4,7 @@ use kiln_agent::Dialogue;
 use kiln_claims::KinrossAgent;
 use kiln_controller::{Budget, Controller, Output, Resource, Settings};
 use kiln_log::Writer;
-use kiln_protocol::node::{Hello, Member, Service};
+use kiln_protocol::node::{Hello, Member, Service, Stage};
 use kiln_protocol::{PROTOCOL_VERSION, Timestamp};
 use rand::Rng;
 
@@ -108,9 +108,10 @@ impl Process for ControllerProcess {
         controller.handle_timeout(now);
         if (context.environment.faults).has_fault(context.node, Action::Shortage) {
             let budget = Budget {
-                // A call that is shed for CPU may move instead.
-                resource: match context.environment.scenario.seed % 2 {
+                // A call that is shed for CPU may move instead, and one for `tts` finishes its turn.
+                resource: match context.environment.scenario.seed % 4 {
                     0 => Resource::ControllerCpu,
+                    2 => Resource::Pool(Stage::Tts),
                     _ => Resource::Log,
                 },
                 limit: 1,
