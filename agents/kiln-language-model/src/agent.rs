@@ -92,7 +92,8 @@ impl LanguageModelAgent {
             let function = json!({"name": name, "description": description, "parameters": {"type": "object", "properties": {}}});
             json!({"type": "function", "function": function})
         });
-        let prompts = Prompts::from_texts(&settings.prompts)?;
+        let mut prompts = Prompts::from_texts(&settings.prompts)?;
+        prompts.word_lists.number_length = settings.number_length.into();
         let replies = Replies::new(&settings, &prompts);
         Ok(Self {
             prompts,

@@ -1,4 +1,4 @@
-//! An `[agent.NAME.language_model]` table. `docs/language-model-agent.md` describes each key.
+//! An `[agent.NAME.language_model]` table. `deploy/reference.toml` describes each key.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -33,11 +33,18 @@ pub struct Settings {
     pub(crate) replies: BTreeMap<String, String>,
     follow_up: Option<String>,
     apology: Option<String>,
+    /// The digits in a number that callers dictate. The agent does not start in a pause inside one.
+    #[serde(default = "get_default_number_length")]
+    pub(crate) number_length: u8,
     timeout_ms: Option<NonZeroU32>,
     #[serde(default)]
     options: Map<String, Value>,
     #[serde(default, rename = "tool")]
     pub(crate) tools: BTreeMap<String, ToolSettings>,
+}
+
+fn get_default_number_length() -> u8 {
+    10
 }
 
 /// One server. A fallback inherits no key, because it may belong to another provider.

@@ -68,6 +68,15 @@ async fn model_cannot_skip_consent_choose_the_amount_or_pay_twice() {
 }
 
 #[tokio::test]
+async fn turn_policy_gets_the_length_of_dictated_numbers() {
+    let model = MockModel::start().await;
+    for (setting, expected) in [("", 10), ("number_length = 8", 8), ("number_length = 0", 0)] {
+        let agent = build_agent_with(setting, &model, 200);
+        assert_eq!(agent.get_prompts().word_lists.number_length, expected);
+    }
+}
+
+#[tokio::test]
 async fn stalled_reply_fails_and_is_continued_from_its_prefix() {
     let model = MockModel::start().await;
     let input = StepInput {
