@@ -25,6 +25,8 @@ pub enum Question {
     CancellationConfirmation,
     /// "You want us to call you on ... Is that right?"
     ContactConfirmation,
+    /// "I have 3 March 2027. Is that right?"
+    ReadBackConfirmation,
     /// "... Is that right?", after words that the line lost.
     UnknownConfirmation,
     /// "... what is the code?"
@@ -46,7 +48,7 @@ pub enum Question {
 impl Question {
     /// Returns whether the question ends in "Is that right?".
     pub fn is_confirmation(self) -> bool {
-        self == Self::UnknownConfirmation
+        matches!(self, Self::ReadBackConfirmation | Self::UnknownConfirmation)
             || STATEMENT_STARTS
                 .iter()
                 .any(|(_, question)| *question == self)
@@ -208,6 +210,10 @@ pub fn classify_reply(text: &str) -> HeardReply {
         if let Some((start, length, question)) = find_last_phrase(text, &STATEMENT_STARTS) {
             reply.question = Some(question);
             reply.statement = parse_statement(question, &text[..start], &text[start + length..]);
+        } else if (text.strip_prefix(" i have "))
+            .is_some_and(|value| value.starts_with(char::is_numeric))
+        {
+            reply.question = Some(Question::ReadBackConfirmation);
         }
     }
     let policy_digits = reply

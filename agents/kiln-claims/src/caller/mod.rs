@@ -8,7 +8,7 @@
 //!
 //! | Entry of a conversation | Meaning |
 //! |---|---|
-//! | `[at NAME] TURN` | Replaces her answer to the next question of that name: `claim`, `separate_claim`, `payout`, `approval`, `cancellation`, `contact`, `security_code` or `question`. The conversation fails if it is not asked. She answers a repetition by herself |
+//! | `[at NAME] TURN` | Replaces her answer to the next question of that name: `claim`, `separate_claim`, `payout`, `approval`, `cancellation`, `contact`, `read_back`, `security_code` or `question`. The conversation fails if it is not asked. She answers a repetition by herself |
 //! | `[at NAME] [aside] TURN`, `[aside] TURN` | The turn is no answer, so one repetition of the open question is not extra |
 //! | `[hold] TURN` | She answers up to her approval, and takes the turn in the hold. Directly after a written yes to another confirmation, it qualifies that yes |
 //! | `[after N] TURN` | Interrupts the reply to the previous entry, before she answers anything by herself |
@@ -142,7 +142,9 @@ impl CallerFacts {
             {
                 Answer::No
             }
-            (Question::Approval | Question::Deferral, _) => Answer::Yes,
+            (Question::Approval | Question::Deferral | Question::ReadBackConfirmation, _) => {
+                Answer::Yes
+            }
             (Question::Amount, _) => reply.offer_amount.map_or(Answer::NotHeard, Answer::Amount),
             (question, None) => return question.is_confirmation().then_some(Answer::NotHeard),
             (_, Some(statement)) if !self.policy_number.ends_with(&statement.policy_digits) => {

@@ -6,7 +6,7 @@ use toml::Table;
 use super::{Answer, CallerFacts, HeardReply, Question, classify_reply};
 
 const POLICY_NUMBER: &str = "4821930775";
-const QUESTION_NAMES: [(Question, &str); 12] = [
+const QUESTION_NAMES: [(Question, &str); 13] = [
     (Question::PolicyNumber, "policy_number"),
     (Question::Loss, "loss"),
     (Question::ClaimConfirmation, "claim"),
@@ -14,6 +14,7 @@ const QUESTION_NAMES: [(Question, &str); 12] = [
     (Question::PayoutConfirmation, "payout"),
     (Question::CancellationConfirmation, "cancellation"),
     (Question::ContactConfirmation, "contact"),
+    (Question::ReadBackConfirmation, "read_back"),
     (Question::SecurityCode, "security_code"),
     (Question::Approval, "approval"),
     (Question::Amount, "amount"),

@@ -140,14 +140,28 @@ impl Step<'_> {
     }
 
     pub(super) fn find_answer(&self, confirmation: Confirmation, utterance: &Utterance) -> Answer {
+        let rules = self.get_answer_rules(confirmation);
+        self.judge_answer(self.render_statement(confirmation), rules, utterance)
+    }
+
+    /// Appends the closed question to `statement`.
+    pub(super) fn render_confirmation(&self, statement: &str) -> String {
+        let question = self.language.get_text(Text::ConfirmationQuestion);
+        format!("{statement} {question}")
+    }
+
+    /// Judges the turn as the answer to the confirmation of `statement`.
+    pub(super) fn judge_answer(
+        &self,
+        statement: Option<String>,
+        (yes_rule, no_rule): (Rule, Rule),
+        utterance: &Utterance,
+    ) -> Answer {
         let (input, is_key) = (self.input, self.input.trigger() == Trigger::Keypad);
-        let statement = self.render_statement(confirmation);
         let is_heard = !input.has_gap
             && statement.as_ref().is_some_and(|statement| {
-                let question = self.language.get_text(Text::ConfirmationQuestion);
-                self.is_question_heard(statement, &format!("{statement} {question}"))
+                self.is_question_heard(statement, &self.render_confirmation(statement))
             });
-        let (yes_rule, no_rule) = self.get_answer_rules(confirmation);
         // "Yes, two eight four" repeats the digits that end the statement.
         let is_yes_with_digits = || {
             let [run] = &utterance.find_values(find_digit_runs)[..] else {

@@ -10,6 +10,17 @@ use crate::interpreter::{Context, Intent, Topic};
 use crate::language::{Rule, Text, Utterance};
 
 const MAX_TRANSFER_TURN_BYTES: usize = 200;
+/// An objection at an offer is about that offer alone if these match all its words.
+const OWN_OFFER_RULES: [Rule; 8] = [
+    Rule::Refusal,
+    Rule::OfferRefusal,
+    Rule::Dispute,
+    Rule::OfferDispute,
+    Rule::BankChange,
+    Rule::Transfer,
+    Rule::CorrectionMarker,
+    Rule::FunctionWord,
+];
 
 impl Step<'_> {
     fn get_topic(&self) -> Topic {
@@ -36,7 +47,14 @@ impl Step<'_> {
             && !intents.contains(&Intent::Payout));
         let names_unknown_claim = self.state.claims.len() < 2
             && (utterance.matches(Rule::OtherClaim) || utterance.matches(Rule::FirstClaim));
-        if names_unknown_claim || (has_objection && self.get_topic() != Topic::Payout) {
+        let may_concern_other_payout = match self.get_topic() {
+            Topic::Payout => {
+                (has_objection || utterance.matches(Rule::LeadingNo))
+                    && utterance.count_unmatched_words(&OWN_OFFER_RULES) > 0
+            }
+            _ => has_objection,
+        };
+        if names_unknown_claim || may_concern_other_payout {
             self.state.scope = Scope::Objection;
         } else if self.state.scope == Scope::Numbers
             && (self.input.has_gap || utterance.count_unmatched_words(&[Rule::DictationWord]) > 0)

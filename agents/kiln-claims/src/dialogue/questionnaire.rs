@@ -8,6 +8,7 @@ use kiln_agent::{Action, AnswerKind, HeardHistory, Trigger};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::confirmation::Answer as ClosedAnswer;
 use super::limits::MAX_UNCLEAR_ANSWER_COUNT;
 use super::state::{Notice, Phase, Request};
 use super::{Step, build_action};
@@ -19,8 +20,6 @@ use crate::questions::{Answer, AnswerContext, Kind, Question};
 const MAX_TEXT_ANSWER_BYTES: usize = 500;
 /// A turn with a request and at most this many words of content is no answer to a question for text.
 const MAX_REQUEST_WORDS: usize = 3;
-/// The words that play while a caller reacts to a read-back.
-const MAX_READ_BACK_DELAY_WORDS: u32 = 4;
 
 /// The progress of the questions about one claim or report.
 ///
@@ -43,6 +42,17 @@ pub(super) struct Questionnaire {
     /// The response to the last answer.
     #[serde(skip_serializing_if = "is_default")]
     pub response: String,
+    #[serde(skip_serializing_if = "is_default")]
+    ambiguous_no: Option<AmbiguousNo>,
+}
+
+/// A bare no that may deny a read-back or answer the question after it. The agent asks whether the read-back is right.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct AmbiguousNo {
+    /// The value that was read back. Its question is open again.
+    value: Value,
+    /// The digest of the next question, and the no as its value. `None` after "Anything else?".
+    next_answer: Option<(u32, Value)>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -98,15 +108,20 @@ impl<'a> Step<'a> {
         Some(Phase::Question)
     }
 
-    pub(super) fn render_prompt(&self) -> Option<(&'a str, AnswerKind)> {
+    pub(super) fn render_prompt(&self) -> Option<(String, AnswerKind)> {
         let question = self.find_next_question()?;
+        let questionnaire = self.state.questionnaire.as_ref()?;
+        if questionnaire.ambiguous_no.is_some() {
+            let prompt = self.render_confirmation(&questionnaire.response);
+            return Some((prompt, AnswerKind::YesNo));
+        }
         let answer_kind = match question.kind {
             Kind::YesNo => AnswerKind::YesNo,
             Kind::Text => AnswerKind::Description,
             _ => AnswerKind::Open,
         };
         Some((
-            question.prompt.get_text(self.language.get_tag()),
+            question.prompt.get_text(self.language.get_tag()).into(),
             answer_kind,
         ))
     }
@@ -152,11 +167,16 @@ impl<'a> Step<'a> {
         };
         let answered = (questionnaire.answered_digest.take())
             .and_then(|digest| self.definition.questions.find_by_digest(digest));
+        let ambiguous_no = questionnaire.ambiguous_no.take();
         let open = self.find_heard_question();
-        let is_correction = answered.is_some_and(|question| {
-            self.apply_correction(question, open.is_some(), intents, utterance)
-        });
-        if !is_correction {
+        let is_about_last_answer = match ambiguous_no {
+            Some(no) => open.is_some_and(|question| self.settle_read_back(question, no, utterance)),
+            None => answered.is_some_and(|question| {
+                self.apply_bare_no(question, open, intents, utterance)
+                    || self.apply_correction(question, open.is_some(), intents, utterance)
+            }),
+        };
+        if !is_about_last_answer {
             let Some(question) = open else {
                 return false;
             };
@@ -283,17 +303,89 @@ impl<'a> Step<'a> {
                     utterance.matches_in(Rule::AnswerCorrection, 0..answer.range.start)
                         && is_padding(utterance, answer.range.end..word_count)
                 });
-                // A no over the read-back cannot answer the question that follows it.
-                let is_denial = utterance.matches(Rule::AnswerDenial)
-                    || (question.kind != Kind::Choice
-                        && utterance.matches(Rule::PlainNo)
-                        && self.is_read_back_interrupted());
-                if answer.is_none() && !is_denial {
+                if answer.is_none() && !utterance.matches(Rule::AnswerDenial) {
                     return false;
                 }
                 answer
             }
         };
+        self.retract_last_answer(utterance);
+        answer
+            .into_iter()
+            .for_each(|answer| self.record_answer(question, answer));
+        true
+    }
+
+    /// Returns whether the turn is a bare no that follows the read-back of the answer to `question`.
+    /// It retracts that answer, and never answers `next_question` by itself.
+    fn apply_bare_no(
+        &mut self,
+        question: &Question,
+        next_question: Option<&Question>,
+        intents: &[Intent],
+        utterance: &Utterance,
+    ) -> bool {
+        let last_answer = (self.state.questionnaire.as_ref())
+            .and_then(|questionnaire| questionnaire.answers.last());
+        let is_read_back = matches!(question.kind, Kind::Date | Kind::FutureDate | Kind::Amount);
+        let is_bare_no = intents.is_empty()
+            && utterance.matches(Rule::PlainNo)
+            && !utterance.matches(Rule::AnswerDenial);
+        let Some((_, value)) =
+            last_answer.filter(|(_, value)| is_read_back && is_bare_no && !value.is_null())
+        else {
+            return false;
+        };
+        let next_answer = next_question.and_then(|next| {
+            let answer = self.find_value(next, intents, utterance)?;
+            Some((next.compute_digest(), answer.value))
+        });
+        let idle_question = self.language.get_text(Text::IdleQuestion);
+        let is_ambiguous = next_answer.is_some() || self.input.has_heard_before_turn(idle_question);
+        let ambiguous_no = is_ambiguous.then(|| AmbiguousNo {
+            value: value.clone(),
+            next_answer,
+        });
+        self.retract_last_answer(utterance);
+        let questionnaire = self.state.questionnaire.get_or_insert_default();
+        questionnaire.ambiguous_no = ambiguous_no;
+        questionnaire.question = Some(OpenQuestion {
+            digest: question.compute_digest(),
+            is_heard: true,
+            unclear_count: 0,
+        });
+        true
+    }
+
+    /// Returns whether the turn confirms or denies the read-back of the answer to `question`. After a yes, `no` answers the next question.
+    fn settle_read_back(
+        &mut self,
+        question: &Question,
+        no: AmbiguousNo,
+        utterance: &Utterance,
+    ) -> bool {
+        let statement = (self.state.questionnaire.as_ref()).map(|open| open.response.clone());
+        let rules = (Rule::ContactYes, Rule::PlainNo);
+        match self.judge_answer(statement, rules, utterance) {
+            ClosedAnswer::Yes => {}
+            ClosedAnswer::No => return true,
+            ClosedAnswer::Unclear | ClosedAnswer::Void => return false,
+        }
+        let words = 0..utterance.words.len();
+        self.record_answer(question, Answer::new(no.value, words));
+        let next_question = self.find_next_question();
+        if let Some((next, (digest, value))) = next_question.zip(no.next_answer)
+            && next.compute_digest() == digest
+        {
+            self.record_answer(next, Answer::new(value, 0..0));
+        } else {
+            self.close_last_answer();
+        }
+        true
+    }
+
+    /// Removes the last answer and the transfer that it caused, because of `utterance`.
+    fn retract_last_answer(&mut self, utterance: &Utterance) {
         if let Some(questionnaire) = &mut self.state.questionnaire {
             questionnaire.answers.pop();
             questionnaire.sent_count = questionnaire.sent_count.min(questionnaire.answers.len());
@@ -311,26 +403,7 @@ impl<'a> Step<'a> {
         self.output
             .notices
             .retain(|notice| *notice != Notice::Answer);
-        self.output.answer_word_count = word_count;
-        answer
-            .into_iter()
-            .for_each(|answer| self.record_answer(question, answer));
-        true
-    }
-
-    /// Returns whether the turn began before the words that follow the response to the last answer had played.
-    fn is_read_back_interrupted(&self) -> bool {
-        let response = self
-            .state
-            .questionnaire
-            .as_ref()
-            .map_or("", |questionnaire| &questionnaire.response);
-        let max_word_count = response.split_whitespace().count() as u32 + MAX_READ_BACK_DELAY_WORDS;
-        (self.input.heard.last()).is_some_and(|reply| {
-            reply.text.starts_with(response)
-                && reply.heard_word_count <= max_word_count
-                && (reply.heard_word_count as usize) < reply.text.split_whitespace().count()
-        })
+        self.output.answer_word_count = utterance.words.len();
     }
 
     /// Explains how to answer, and leaves the field unknown after [`MAX_UNCLEAR_ANSWER_COUNT`] turns.

@@ -301,13 +301,9 @@ impl Step<'_> {
             (_, Some(_)) => (Text::PartialNumberQuestion, AnswerKind::Digits),
             (Phase::Confirmation(confirmation), _) => {
                 let statement = self.render_statement(*confirmation).unwrap_or_default();
-                let question = language.get_text(Text::ConfirmationQuestion);
-                return (format!("{statement} {question}"), AnswerKind::YesNo);
+                return (self.render_confirmation(&statement), AnswerKind::YesNo);
             }
-            (Phase::Question, _) => {
-                let (prompt, answer_kind) = self.render_prompt().unwrap_or_default();
-                return (prompt.into(), answer_kind);
-            }
+            (Phase::Question, _) => return self.render_prompt().unwrap_or_default(),
             (Phase::PolicyNumber, _) => (Text::PolicyQuestion, AnswerKind::Digits),
             (Phase::SecurityCode, _) => (Text::CodeQuestion, AnswerKind::Digits),
             (Phase::Loss, _) => (Text::LossQuestion, AnswerKind::Description),

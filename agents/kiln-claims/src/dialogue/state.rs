@@ -91,7 +91,7 @@ pub(super) enum Scope {
     Numbers,
     /// Her words count as an objection unless she has a claim of her own.
     FreeSpeech,
-    /// Outside an offer of her own, she has objected, asked for a person, or spoken of an approval.
+    /// She has objected, asked for a person or spoken of an approval, other than in known words at an offer of her own.
     Objection,
 }
 

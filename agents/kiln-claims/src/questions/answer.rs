@@ -54,8 +54,10 @@ impl Question {
             Kind::Text => None,
             Kind::YesNo => Some(Answer::new(self.parse_yes_no(utterance, context)?, 0..0)),
             Kind::Choice => {
-                let Match { value, range } = select_value(utterance, self.find_choices(utterance))?;
-                Some(Answer::new(value, range))
+                let choices = self.find_choices(utterance);
+                let ranges = Vec::from_iter(choices.iter().map(|choice| choice.range.clone()));
+                let Match { value, range } = select_value(utterance, choices)?;
+                (self.is_closed_answer(utterance, &ranges)).then(|| Answer::new(value, range))
             }
             Kind::Date | Kind::FutureDate => {
                 let direction = if self.kind == Kind::Date { -1 } else { 1 };
@@ -100,22 +102,38 @@ impl Question {
                 .position(|key| utterance.words == [*key])
                 .map(|index| index == 1);
         }
-        // "We can still live there" answers in the prompt's own words.
-        let repeats_prompt = || {
-            let prompt = split_words(self.prompt.get_text(utterance.language.get_tag()));
-            let is_padding = utterance.mark_matches(&[Rule::FunctionWord, Rule::AnswerPadding]);
-            utterance.count_unknown_words() == 0
-                && std::iter::zip(&utterance.words, is_padding)
-                    .all(|(word, is_padding)| is_padding || prompt.contains(word))
-        };
+        // The rest of the turn may restate the answer, as in "yes, we can still live there".
+        let answer_end = [Rule::AnswerYes, Rule::AnswerNo]
+            .iter()
+            .filter_map(|rule| utterance.iter_matches(*rule).next())
+            .fold(0, |end, range| end.max(range.end));
+        let rest = answer_end..utterance.words.len();
         let [is_yes, is_no] = [
             (Rule::AnswerYes, Rule::StatementYes),
             (Rule::AnswerNo, Rule::StatementNo),
         ]
         .map(|(answer, statement)| {
-            utterance.matches(answer) || (utterance.matches(statement) && repeats_prompt())
+            utterance.matches(answer) || utterance.matches_in(statement, rest.clone())
         });
-        (is_yes != is_no).then_some(is_yes)
+        let answer_range = 0..answer_end;
+        (is_yes != is_no && self.is_closed_answer(utterance, &[answer_range])).then_some(is_yes)
+    }
+
+    /// Returns whether each word outside `answer_ranges` is padding or the prompt's. Any other word may
+    /// reverse the answer, as in "yes, it's uninhabitable".
+    fn is_closed_answer(&self, utterance: &Utterance, answer_ranges: &[Range<usize>]) -> bool {
+        let prompt = split_words(self.prompt.get_text(utterance.language.get_tag()));
+        let mut is_known = utterance.mark_matches(&[
+            Rule::FunctionWord,
+            Rule::AnswerPadding,
+            Rule::CorrectionMarker,
+        ]);
+        for range in answer_ranges {
+            is_known[range.clone()].fill(true);
+        }
+        utterance.count_unknown_words() == 0
+            && std::iter::zip(&utterance.words, is_known)
+                .all(|(word, is_known)| is_known || prompt.contains(word))
     }
 
     /// Finds the longest phrase at each word.

@@ -263,6 +263,25 @@ fn objection_label_is_cleared_only_if_the_call_cannot_concern_another_phones_pay
             .concat(),
             "possible",
         ),
+        (
+            [
+                &claim[..],
+                &["i would like the payout", "no wait don't pay that"],
+            ]
+            .concat(),
+            "none",
+        ),
+        (
+            [
+                &claim[..],
+                &[
+                    "i would like the payout",
+                    "no and the same goes for the kitchen",
+                ],
+            ]
+            .concat(),
+            "possible",
+        ),
         ([&claim[..], &["cancel the payout"]].concat(), "possible"),
         (
             [&claim[..], &["better sit on what i agreed yesterday"]].concat(),
@@ -282,4 +301,21 @@ fn objection_label_is_cleared_only_if_the_call_cannot_concern_another_phones_pay
         let call = Conversation::new().play_turns(&turns);
         assert_eq!(call.plan.labels["objection"], expected, "{turns:?}");
     }
+}
+
+/// A stranger's detail has the same form, so only an interpreter that understands the words can tell.
+#[test]
+#[should_panic(expected = "the label rules out an objection")]
+fn known_issue_objection_in_unknown_words_beside_another_claim_is_labelled() {
+    let turns = [
+        POLICY_WORDS,
+        "my bike was stolen",
+        "yes",
+        "better sit on it until monday",
+    ];
+    let call = Conversation::new().play_turns(&turns);
+    assert!(
+        call.plan.labels["objection"] != "none",
+        "the label rules out an objection"
+    );
 }
