@@ -307,6 +307,23 @@ fn yes_that_is_qualified_after_a_pause_has_no_consequence() {
     }
 }
 
+/// Until the caller continues, her audio equals that of a plain yes.
+#[test]
+#[should_panic(expected = "a qualified yes opened a claim")]
+fn known_issue_yes_that_is_qualified_after_its_announcement_has_no_consequence() {
+    let mut session = Session::start_after_greeting();
+    session.take_turn(crate::session::POLICY_NUMBER);
+    session.say_confirmed_turn("my kitchen flooded");
+    session.send_silence(3_000);
+    session.say_sentence("at my mother's house");
+    session.finish_call();
+    let mut ledger = session.host.stages.ledger.iter();
+    assert!(
+        !ledger.any(|entry| entry.request.operation.tool_name() == "open_claim"),
+        "a qualified yes opened a claim"
+    );
+}
+
 /// A lost "the" and lost silence are the same frames.
 #[test]
 #[should_panic(expected = "the agent started in a protected pause")]

@@ -1014,6 +1014,22 @@ fn repeated_key_of_a_copy_is_not_matched_with_a_press_that_it_lost() {
     );
 }
 
+/// A copy that stalled and then delivered the first press has the same frames.
+#[test]
+#[should_panic(expected = "a press matched an earlier one")]
+fn known_issue_key_that_is_repeated_within_500_ms_of_a_copys_loss_is_logged() {
+    let mut harness = Harness::new(true);
+    let silence = ".".repeat(15);
+    harness.deliver(0, &format!("a#{silence}"));
+    harness.deliver(COPY, &format!("a_{silence}#"));
+    harness.merger.set_delivering(0, false);
+    harness.wait(900);
+    assert!(
+        harness.log.matches('#').count() == 2,
+        "a press matched an earlier one"
+    );
+}
+
 #[test]
 fn silence_that_a_copy_reveals_as_a_loss_past_the_log_is_a_gap() {
     let mut harness = Harness::new(true);
