@@ -29,9 +29,11 @@ def test_call_pays_once_despite_faults(
         with start_cluster(tmp_path, *settings) as cluster:
             for stage in ["asr", "tts"]:
                 mock.add_fault(stage, "rate_limit")
+            # Without word times, she approves by saying the amount.
+            approval = "pounds" if tts_protocol == "openai" else "approve"
             # The faults hit her approval, her request and her loss, and then the terms.
             for kind, text in zip(
-                FAULT_KINDS, ["approve", "payout", "kitchen", "pipe"], strict=True
+                FAULT_KINDS, [approval, "payout", "kitchen", "pipe"], strict=True
             ):
                 mock.add_fault("asr", kind, text)
             for kind in FAULT_KINDS:

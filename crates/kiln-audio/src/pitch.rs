@@ -14,18 +14,13 @@ const MAX_DIFFERENCE: f32 = 0.2;
 const VOWEL_RANGE: u8 = 20;
 const MAX_WINDOW_COUNT: usize = 7;
 const MIN_PERIODIC_WINDOW_COUNT: usize = 4;
+/// The limits of [`has_vowel`]. `journal/evidence-in-the-hold.md` has their error rates.
+const MAX_VOWEL_DIFFERENCE: f32 = 0.3;
+const MAX_VOWEL_WINDOW_COUNT: usize = 28;
 
 /// Returns the median pitch of the loud parts of `frames`, or `None` if too few of them agree.
 pub fn measure_pitch_hz(frames: &[Frame]) -> Option<u32> {
-    let levels: Vec<_> = frames.iter().map(measure_frame_level).collect();
-    let min_level = levels.iter().max()?.saturating_sub(VOWEL_RANGE);
-    let indexes: Vec<_> = (0..frames.len() - 1)
-        .filter(|&index| levels[index].min(levels[index + 1]) >= min_level)
-        .collect();
-    let mut periods: Vec<_> = (indexes.iter())
-        .step_by(indexes.len().div_ceil(MAX_WINDOW_COUNT).max(1))
-        .filter_map(|&index| find_period(frames[index..index + 2].as_flattened()))
-        .collect();
+    let mut periods = Vec::from_iter(iter_periods(frames, MAX_WINDOW_COUNT, MAX_DIFFERENCE));
     periods.sort_unstable();
     let median = *periods.get(periods.len() / 2)?;
     // A creaky voice or a strong harmonic gives scattered periods.
@@ -35,8 +30,33 @@ pub fn measure_pitch_hz(frames: &[Frame]) -> Option<u32> {
     (similar_count >= MIN_PERIODIC_WINDOW_COUNT).then(|| SAMPLE_RATE_HZ / median as u32)
 }
 
+/// Returns whether any loud part of `frames` is periodic, as a vowel is and noise is not.
+pub fn has_vowel(frames: &[Frame]) -> bool {
+    iter_periods(frames, MAX_VOWEL_WINDOW_COUNT, MAX_VOWEL_DIFFERENCE)
+        .next()
+        .is_some()
+}
+
+/// Returns the periods of at most `window_count` evenly spaced loud windows.
+fn iter_periods(
+    frames: &[Frame],
+    window_count: usize,
+    max_difference: f32,
+) -> impl Iterator<Item = usize> {
+    let levels = Vec::from_iter(frames.iter().map(measure_frame_level));
+    let min_level = (levels.iter().max()).map_or(0, |level| level.saturating_sub(VOWEL_RANGE));
+    let indexes = Vec::from_iter(
+        (0..frames.len().saturating_sub(1))
+            .filter(|&index| levels[index].min(levels[index + 1]) >= min_level),
+    );
+    let step = indexes.len().div_ceil(window_count).max(1);
+    (indexes.into_iter().step_by(step)).filter_map(move |index| {
+        find_period(frames[index..index + 2].as_flattened(), max_difference)
+    })
+}
+
 /// Returns the first lag at which the two frames in `codes` repeat.
-fn find_period(codes: &[u8]) -> Option<usize> {
+fn find_period(codes: &[u8], max_difference: f32) -> Option<usize> {
     let samples: [f32; 2 * FRAME_BYTES] =
         std::array::from_fn(|index| decode_ulaw(codes[index]).into());
     let (mut total, mut previous) = (0.0, 1.0);
@@ -44,7 +64,7 @@ fn find_period(codes: &[u8]) -> Option<usize> {
         let difference = sum_squared_differences(&samples[..WINDOW_LENGTH], &samples[lag..]);
         total += difference;
         let normalized = difference * lag as f32 / total;
-        if lag > MIN_PERIOD && previous < MAX_DIFFERENCE && previous <= normalized {
+        if lag > MIN_PERIOD && previous < max_difference && previous <= normalized {
             return Some(lag - 1);
         }
         previous = normalized;

@@ -63,7 +63,7 @@ pub enum Defect {
     /// The carrier lost enough of the agent's audio to hide a word of the terms, or the call ended
     /// before the carrier's report on them.
     UnheardTerms,
-    /// The answer's level or pitch differs clearly from that of the caller's earlier speech.
+    /// The answer's level or pitch differs clearly from that of the caller's earlier speech, or it has no vowel.
     OtherVoice,
     /// Nothing shows that the terms arrived, and the answer does not repeat their amount.
     MissingAmount,

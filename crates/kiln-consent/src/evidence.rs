@@ -261,6 +261,16 @@ impl Evidence {
             .is_some_and(|count| self.turns[count..].iter().any(|turn| !turn.keys.is_empty()))
     }
 
+    /// Returns whether `text` follows an answer and may be an objection, so that it must be a turn even
+    /// if it consists of backchannels.
+    pub fn may_be_objection(&self, text: &str) -> bool {
+        !self.turns.is_empty()
+            && matches!(
+                self.classify_words(text).0,
+                PhraseClass::Refusal | PhraseClass::Other
+            )
+    }
+
     /// Applies the next record of the call.
     pub fn apply_record(&mut self, record: &Record) {
         let frame = record.frame_count;
@@ -435,6 +445,25 @@ impl Evidence {
         }
     }
 
+    /// Returns the class of `text`, and whether it has the amount that the request asked for.
+    fn classify_words(&self, text: &str) -> (PhraseClass, bool) {
+        match (self.request.as_ref()).is_some_and(|request| request.asks_amount) {
+            true => self.grammar.classify_with_amount(text, &self.amount),
+            false => (self.grammar.classify(text, &self.terms), false),
+        }
+    }
+
+    /// Returns whether `turn` is the rest of a spoken approval, as in "yes ... please": it directly follows
+    /// the answer, starts before the announcement has ended, and the two are one approval.
+    fn continues_approval(&self, turn: &Turn) -> bool {
+        let ([answer], Some(request)) = (&self.turns[..], &self.request) else {
+            return false;
+        };
+        let (class, _) = self.classify_words(&format!("{} {}", answer.text, turn.text));
+        class == PhraseClass::Approval
+            && (request.announcement_end_frame).is_none_or(|frame| turn.frames.start < frame)
+    }
+
     /// Extends the open turn and classifies it again, whole.
     pub(crate) fn add_words<'a>(
         &mut self,
@@ -465,11 +494,11 @@ impl Evidence {
             }
         }
         let asks_amount = (self.request.as_ref()).is_some_and(|request| request.asks_amount);
-        let spoken_class;
-        (spoken_class, turn.has_amount) = match asks_amount {
-            true => self.grammar.classify_with_amount(&turn.text, &self.amount),
-            false => (self.grammar.classify(&turn.text, &self.terms), false),
-        };
+        let mut spoken_class;
+        (spoken_class, turn.has_amount) = self.classify_words(&turn.text);
+        if spoken_class == PhraseClass::Other && self.continues_approval(&turn) {
+            spoken_class = PhraseClass::Courtesy;
+        }
         // A closing "#" may follow its keys in a turn of its own.
         let keys = turn.keys.trim_end_matches('#');
         let is_amount_keyed = asks_amount && self.amount.split('.').next() == Some(keys);

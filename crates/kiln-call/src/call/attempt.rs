@@ -329,13 +329,14 @@ impl Call {
 
     /// Checks the attempt's new plan, if it has one, and adds its request for consent to the reply.
     fn accept_plan(&mut self, context: &mut Context) {
+        let view = self.build_view(context);
         if let Some(attempt) = &mut self.attempt
             && let Some(plan) = &mut attempt.plan
         {
             let byte_count = plan.encoded_len() + attempt.input.encoded_len();
-            match (self.history.check_log_space("the step", byte_count)).and_then(|()| {
-                (self.consents).build_planned_request(attempt.id, plan, self.line.frame_count)
-            }) {
+            match (self.history.check_log_space("the step", byte_count))
+                .and_then(|()| (self.consents).build_planned_request(attempt.id, plan, &view))
+            {
                 Ok(reply) => {
                     // The call ends after this reply, so the caller could not answer a request.
                     let is_ending =

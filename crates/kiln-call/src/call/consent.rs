@@ -177,6 +177,7 @@ impl Call {
                 false => 0,
             },
             hold_frame_count: to_frame_count(context.settings.action_hold_ms),
+            lacks_word_times: self.lacks_word_times(context),
         }
     }
 }

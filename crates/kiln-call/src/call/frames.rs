@@ -283,7 +283,8 @@ impl Call {
                 && (utterance.words.last())
                     .is_none_or(|word| word.end_frame <= self.line.hold_frames.end);
             let is_backchannel = is_echo
-                || utterance.is_backchannel(lexicon)
+                || (utterance.is_backchannel(lexicon)
+                    && !self.consents.may_be_objection(&utterance.words))
                 || (is_on_hold && !utterance.words.is_empty());
             if !is_on_hold {
                 self.train_detector(&utterance, repeats_playout);
@@ -324,10 +325,7 @@ impl Call {
                 playout_report_frame: self.consents.playout.report_frame,
                 voice,
                 is_other_voice: voice.and_then(|voice| {
-                    self.consents
-                        .caller_voice
-                        .differs_from(voice)
-                        .then_some(true)
+                    (self.consents.is_other_voice(voice, &utterance.audio)).then_some(true)
                 }),
                 is_question: utterance.is_question.then_some(true),
                 words: utterance.words,

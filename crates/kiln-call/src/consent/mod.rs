@@ -24,8 +24,9 @@ mod voice;
 
 use std::time::Duration;
 
+use kiln_audio::Frame;
 use kiln_protocol::dialogue::{Action, ActionId};
-use kiln_protocol::record::{ConsentStepKind, StepCommitted, record::Kind};
+use kiln_protocol::record::{ConsentStepKind, StepCommitted, Voice, Word, record::Kind};
 use kiln_protocol::sequence::Append;
 use kiln_protocol::{CallId, Timestamp};
 
@@ -65,6 +66,8 @@ pub(crate) struct CallView {
     /// The log has every sound and loss below this index. It is 0 while no hold may end.
     pub confirmed_end_frame: u32,
     pub hold_frame_count: u32,
+    /// `tts` gives no word times, so nothing shows that it spoke every word of the terms.
+    pub lacks_word_times: bool,
 }
 
 #[derive(Debug, serde::Deserialize, serde::Serialize)]
@@ -153,6 +156,23 @@ impl Consents {
     /// Returns whether the next utterance is an answer, or one of those that answers are compared with.
     pub fn needs_pitch(&self) -> bool {
         self.caller_voice.needs_reference() || self.iter_deciding().next().is_some()
+    }
+
+    /// Returns whether an utterance with `voice` and `audio` does not sound like the caller.
+    pub fn is_other_voice(&self, voice: Voice, audio: &[Frame]) -> bool {
+        let is_answer = self.iter_deciding().next().is_some();
+        self.caller_voice.differs_from(voice) || (is_answer && self.caller_voice.is_noise(audio))
+    }
+
+    /// Returns whether `words`, which are backchannels, may object to an action that the call can still send.
+    pub fn may_be_objection(&self, words: &[Word]) -> bool {
+        (self.pending.iter()).any(|consent| {
+            consent.is_undecided()
+                && consent.needs_approval()
+                && (consent.evidence).may_be_objection(
+                    &Vec::from_iter(words.iter().map(|word| &*word.text)).join(" "),
+                )
+        })
     }
 
     /// Returns whether the caller can object to an approval while templates speak.

@@ -42,7 +42,7 @@ impl Consents {
         &self,
         step_id: StepId,
         plan: &mut Plan,
-        frame_count: u32,
+        view: &CallView,
     ) -> Result<Option<TemplateReply>, String> {
         if plan.closing_actions.iter().any(|action| action.needs_hold) {
             return Err("a closing action must not need a hold".into());
@@ -66,19 +66,20 @@ impl Consents {
                 index: plan.actions.len() as u32,
             },
             kind: kind.into(),
-            invites_key: self.is_line_noisy || self.losses.is_line_unreliable(frame_count),
-            playout_evidence: Some(self.playout.select_evidence(frame_count).into()),
-            asks_amount: Some(self.needs_amount(frame_count)),
+            invites_key: self.is_line_noisy || self.losses.is_line_unreliable(view.frame_count),
+            playout_evidence: Some(self.playout.select_evidence(view.frame_count).into()),
+            asks_amount: Some(self.needs_amount(view)),
             ..Default::default()
         };
         Ok(Some(TemplateReply::new(step, &script)))
     }
 
-    /// Returns whether only the amount in the caller's answer can show that the terms arrived: the carrier
-    /// sends no reports, or they show losses, and a report cannot tell which words those hit.
-    fn needs_amount(&self, frame_count: u32) -> bool {
-        self.playout.select_evidence(frame_count) == PlayoutEvidence::None
-            || self.losses.is_downlink_unreliable(frame_count)
+    /// Returns whether only the amount in the caller's answer can show that the terms arrived: `tts` gives no word
+    /// times, the carrier sends no reports, or they show losses, and a report cannot tell which words those hit.
+    fn needs_amount(&self, view: &CallView) -> bool {
+        view.lacks_word_times
+            || self.playout.select_evidence(view.frame_count) == PlayoutEvidence::None
+            || self.losses.is_downlink_unreliable(view.frame_count)
     }
 
     /// Returns whether the caller has yet to answer a request.
@@ -224,7 +225,7 @@ impl Consents {
             },
             omits_terms: omits_terms.then_some(true),
             playout_evidence: Some(playout_evidence.into()),
-            asks_amount: Some(!is_deferral && self.needs_amount(view.frame_count)),
+            asks_amount: Some(!is_deferral && self.needs_amount(view)),
             is_deferral: is_deferral.then_some(true),
             ..Default::default()
         };

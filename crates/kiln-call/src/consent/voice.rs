@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use kiln_audio::Frame;
+use kiln_audio::pitch::has_vowel;
 use kiln_protocol::record::Voice;
 
 const MAX_VALUE_COUNT: usize = 9;
@@ -30,6 +32,11 @@ impl CallerVoice {
 
     pub fn needs_reference(&self) -> bool {
         self.levels.len() < REFERENCE_UTTERANCE_COUNT
+    }
+
+    /// Returns whether `audio` is noise, although the caller's speech has a pitch. A recognizer may invent words for it.
+    pub fn is_noise(&self, audio: &[Frame]) -> bool {
+        !self.pitches_hz.is_empty() && !has_vowel(audio)
     }
 
     pub fn differs_from(&self, voice: Voice) -> bool {

@@ -15,11 +15,11 @@ use crate::pattern::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PhraseClass {
-    /// At least one approval phrase, and otherwise only courtesies and fillers.
+    /// At least one approval phrase, and otherwise only courtesies, interjections and fillers.
     Approval,
     /// A refusal phrase, whatever follows it.
     Refusal,
-    /// Only courtesies and fillers. It neither approves nor withdraws.
+    /// At least one courtesy, and otherwise only interjections and fillers; or no word. It neither approves nor withdraws.
     Courtesy,
     /// Anything else, such as a question or a condition.
     Other,
@@ -40,6 +40,7 @@ pub struct Grammar {
     amount: Option<Arc<Pattern>>,
     refusal: Option<Arc<Pattern>>,
     courtesy: Option<Arc<Pattern>>,
+    interjection: Option<Arc<Pattern>>,
     filler: Option<Arc<Pattern>>,
     other: Option<Arc<Pattern>>,
 }
@@ -61,7 +62,7 @@ impl Grammar {
         &GRAMMAR
     }
 
-    /// Parses the notation that `docs/actions.md` describes.
+    /// Parses the notation that `docs/agents.md` describes.
     pub fn parse(text: &str) -> Result<Self, GrammarError> {
         let mut rules = parse_rules(text, split_words)?;
         if let Some(name) = ["approval", "refusal"]
@@ -78,6 +79,7 @@ impl Grammar {
             amount: rules.remove("amount"),
             refusal: rules.remove("refusal"),
             courtesy: rules.remove("courtesy"),
+            interjection: rules.remove("interjection"),
             filler: rules.remove("filler"),
             other: rules.remove("other"),
         })
@@ -116,9 +118,11 @@ impl Grammar {
                 (starts & input.number_offsets) << 1 | find_ends(&self.amount, starts);
             find_ends(&self.approval, starts) | if asks_amount { amount_ends } else { 0 }
         };
+        let find_courtesy_ends = |starts| find_ends(&self.courtesy, starts);
         let find_accepted_ends = |starts| {
             find_approval_ends(starts)
-                | find_ends(&self.courtesy, starts)
+                | find_courtesy_ends(starts)
+                | find_ends(&self.interjection, starts)
                 | find_ends(&self.filler, starts)
         };
         // Returns the offsets that any number of accepted phrases reach from `starts`.
@@ -149,10 +153,14 @@ impl Grammar {
             || find_ends(&self.other, end - 1) != 0
         {
             PhraseClass::Other
-        } else if !words.is_empty() && find_boundaries(find_approval_ends(boundaries)) & end != 0 {
-            PhraseClass::Approval
-        } else {
+        } else if words.is_empty() {
             PhraseClass::Courtesy
+        } else if find_boundaries(find_approval_ends(boundaries)) & end != 0 {
+            PhraseClass::Approval
+        } else if find_boundaries(find_courtesy_ends(boundaries)) & end != 0 {
+            PhraseClass::Courtesy
+        } else {
+            PhraseClass::Other
         };
         (class, input.number_offsets != 0)
     }

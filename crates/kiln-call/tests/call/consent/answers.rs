@@ -83,6 +83,35 @@ fn courtesy_or_noise_anywhere_in_the_hold_still_pays() {
 }
 
 #[test]
+fn words_without_a_courtesy_anywhere_in_the_hold_withdraw() {
+    for text in ["oh", "hmm", "mm", "ah well", "please please", "oh please"] {
+        for delay_ms in (700..3_000).step_by(260) {
+            let mut session = start_after_request();
+            session.say_sentence("yes");
+            session.send_silence(delay_ms);
+            session.say_sentence(text);
+            let statuses = session.settle_call();
+            assert!(
+                statuses[0] == Withdrawn && !statuses.contains(&Succeeded),
+                "{text} after {delay_ms} ms: {statuses:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn lone_please_continues_the_approval_only_until_the_announcement_ends() {
+    for (last_word, is_paid) in [("Paying", true), ("moment.", false)] {
+        let mut session = start_after_request();
+        session.say_sentence("yes");
+        session.wait_for_words(last_word);
+        session.send_silence(500);
+        session.say_sentence("please");
+        assert_eq!(session.settle_call() == [Succeeded], is_paid, "{last_word}");
+    }
+}
+
+#[test]
 fn question_about_the_amount_goes_to_the_agent() {
     let mut session = start_after_request();
     assert_eq!(session.take_turn("please confirm the amount"), REQUEST);
@@ -268,7 +297,7 @@ fn outcome_that_the_caller_talks_over_is_said_again() {
 fn hold_restarts_when_the_answer_continues_after_a_long_pause() {
     let mut session = start_in_hold();
     session.send_silence(1_900);
-    session.say_sentence("please");
+    session.say_sentence("thanks");
     session.send_silence(2_980);
     session.say_sentence("no");
     assert_eq!(session.settle_call(), [Refused]);

@@ -1,9 +1,12 @@
 //! Answers that do not sound like the caller's earlier turns.
 
+use std::cell::RefCell;
+
 use kiln_audio::FRAME_BYTES;
 use kiln_audio::g711::encode_frame;
 use kiln_protocol::dialogue::ActionStatus::{Parked, Refused, Succeeded};
 use kiln_protocol::worker::{Word, response};
+use rand::prelude::*;
 
 use super::*;
 use crate::session::assert_contains;
@@ -113,6 +116,13 @@ fn voice_at_another_pitch_cannot_approve() {
             "{pitch_hz} Hz"
         );
     }
+}
+
+#[test]
+fn word_that_the_recognizer_invents_for_noise_cannot_approve() {
+    const NOISE: Waveform = |_| NOISE_SOURCE.with_borrow_mut(|rng| rng.random_range(-1.0..1.0));
+    thread_local!(static NOISE_SOURCE: RefCell<SmallRng> = RefCell::new(SmallRng::seed_from_u64(1)));
+    assert!(!is_paid_after_voiced_answer(210, NOISE));
 }
 
 #[test]

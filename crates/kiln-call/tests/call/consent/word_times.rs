@@ -6,6 +6,8 @@ use kiln_protocol::frame::CallerFrame;
 use super::*;
 use crate::word_times::{WordTimes, open_session, remove_prompt_times};
 
+const AMOUNT_QUESTION: &str = "To approve, say or key the amount.";
+
 /// Asks for the payout with late times, with none, and with none and clauses that end with their sentences.
 fn start_requests(transcript: &str) -> [Session; 3] {
     let mut sessions = [WordTimes::Late, WordTimes::Absent, WordTimes::Absent].map(open_session);
@@ -21,11 +23,25 @@ fn start_requests(transcript: &str) -> [Session; 3] {
 #[test]
 fn prompt_answer_to_the_question_approves() {
     let [late, _, split] = start_requests("payout");
-    for mut session in [late, split] {
-        session.wait_for_words("Do you approve?");
+    for (mut session, question, answer) in [
+        (late, "Do you approve?", "yes"),
+        (split, AMOUNT_QUESTION, "2400"),
+    ] {
+        session.wait_for_words(question);
         session.send_silence(100);
-        session.say_sentence("yes");
+        session.say_sentence(answer);
         assert_eq!(session.settle_call(), [Succeeded]);
+    }
+}
+
+/// The server may have omitted the amount.
+#[test]
+fn yes_to_terms_without_word_times_does_not_approve() {
+    let [_, untimed, split] = start_requests("payout");
+    for mut session in [untimed, split] {
+        session.listen_to_reply();
+        session.say_sentence("yes");
+        assert!(!session.settle_call().contains(&Succeeded));
     }
 }
 
@@ -34,7 +50,7 @@ fn answer_before_the_end_of_the_terms_never_approves() {
     for word in ["Our", "offer", "2400", "pounds."] {
         for mut session in start_requests("payout") {
             session.wait_for_words(word);
-            session.say_sentence("yes");
+            session.say_sentence("yes 2400 pounds");
             assert!(!session.settle_call().contains(&Succeeded), "{word}");
         }
     }
@@ -70,8 +86,8 @@ fn terms_are_a_clause_of_their_own_after_any_untimed_clause() {
     let [_, mut session, _] = start_requests("question");
     session.listen_to_reply();
     session.say_sentence("payout");
-    session.wait_for_words("Do you approve?");
+    session.wait_for_words(AMOUNT_QUESTION);
     session.send_silence(100);
-    session.say_sentence("yes");
+    session.say_sentence("2400");
     assert_eq!(session.settle_call(), [Succeeded]);
 }
