@@ -11,7 +11,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 CODE_BLOCK = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
 HEADING = re.compile(r"^#+ (.+)", re.MULTILINE)
-RELATIVE_LINK = re.compile(r"\]\((?![a-z]+:)([^)\s]+)\)")
+RELATIVE_LINK = re.compile(r'\]\((?![a-z]+:)([^)\s]+)(?: "[^"]*")?\)')
 PAGE_PATH = re.compile(r"\b(?:docs|journal)/[\w/-]+\.md(?:#[\w-]+)?")
 
 
