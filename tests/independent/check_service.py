@@ -85,15 +85,19 @@ def is_dropped(call: Call) -> bool:
     return call.outcome == "lost" or (call.outcome == "ended" and not call.is_ended_by_agent())
 
 
+def lacks_redirect_gateway(call: Call, history: History) -> bool:
+    """Twilio ends a call whose redirect no gateway answers."""
+    return call.transport == "twilio" and all(
+        history.has_fault(f"gateway-z{zone}", call.ended_us - 1_000_000, call.ended_us)
+        for zone in range(3)
+    )
+
+
 def check_call_survives(call: Call, history: History) -> Iterator[str]:
     if not is_dropped(call):
         return
     outage_us = history.measure_outage_us(call.ended_us - OUTAGE_EFFECT_US, call.ended_us)
-    # Twilio ends a call whose redirect no gateway answers.
-    has_no_gateway = call.transport == "twilio" and all(
-        history.has_fault(f"gateway-z{zone}", call.ended_us - 1_000_000, call.ended_us)
-        for zone in range(3)
-    )
+    has_no_gateway = lacks_redirect_gateway(call, history)
     if not history.apply_exemption(
         "calls_dropped_in_outage", call.call_id, outage_us >= MIN_FATAL_OUTAGE_US or has_no_gateway
     ):

@@ -29,8 +29,9 @@ LINK_DELAYS_US = (20_000, 35_000, 60_000, 100_000, 150_000, 150_000, 300_000)
 # A throttled replica receives a share in this range of what the rated calls' frames need.
 THROTTLED_SHARE_RANGE = (0.5, 0.8)
 CALL_BYTES_PER_S = 12_000
-# A starved node shares one core with a busy loop. These give it between 3% and 1.5% of that.
-STARVED_NICE_RANGE = (16, 19)
+# A starved node shares one core with busy loops, and gets 1.5% of it divided by their number.
+STARVED_NICE = 19
+BUSY_LOOP_COUNT_RANGE = (1, 4)
 
 
 @dataclass(frozen=True)
@@ -80,7 +81,6 @@ PARTIAL = [("partition_carrier", "gateway"), ("partition_claims", "tool"), ("del
 PROLONGED = [(action, "gateway") for action in ("partition", "block_outbound", "block_inbound")]
 PROLONGED += [("partition", "zone"), ("pause", "every log"), ("kill", "every controller")]
 PROLONGED += [("unmount", "archive"), ("pause", "claims-server")]
-SHORTAGES = [("throttle", "every log"), ("pause", "most tts")]
 STARVATION = [("starve", target) for role in MEMBERS for target in (role, f"every {role}")]
 DISPATCH = [(action, "gateway") for action in ("kill", "pause", "partition", "drain")]
 DISPATCH += [("kill", "zone"), ("kill", "controller"), ("unmount", "archive")]
@@ -100,7 +100,8 @@ MIXES = {
     "delays": FaultMix(DELAYS, (6, 20), 2),
     "partial": FaultMix(PARTIAL, (1, 25), 1),
     "degraded": FaultMix(DEGRADED, (1, 14), 2),
-    "shortages": FaultMix(SHORTAGES, (20, 30), 1),
+    "pool": FaultMix([("pause", "most tts")], (20, 30), 1),
+    "bandwidth": FaultMix([("throttle", "every log")], (20, 30), 1),
     "starvation": FaultMix(STARVATION, (4, 12), 1),
     "dispatch": FaultMix(DISPATCH, (3, 20), 1),
 }
@@ -235,13 +236,14 @@ class FaultInjector:
         """Restoring the nodes' priority needs CAP_SYS_NICE."""
         cores = os.sched_getaffinity(0)
         core = rng.choice(sorted(cores))
-        with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as busy_loop:
-            try:
+        with contextlib.ExitStack() as stack:
+            for _ in range(rng.randint(*BUSY_LOOP_COUNT_RANGE)):
+                command = [sys.executable, "-c", "while True: pass"]
+                busy_loop = stack.enter_context(subprocess.Popen(command))
+                stack.callback(busy_loop.kill)
                 os.sched_setaffinity(busy_loop.pid, {core})
-                self.schedule_threads(nodes, {core}, rng.randint(*STARVED_NICE_RANGE))
-                yield
-            finally:
-                busy_loop.kill()
+            self.schedule_threads(nodes, {core}, STARVED_NICE)
+            yield
         self.schedule_threads(nodes, cores, os.getpriority(os.PRIO_PROCESS, 0))
 
     @contextlib.contextmanager

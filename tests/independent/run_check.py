@@ -10,11 +10,15 @@ import signal
 import sys
 import tempfile
 from pathlib import Path
+from typing import get_args
 
 from checker import check_history, count_exemptions, summarize_history
 from diagnosis import describe_violations
 from faults import MIXES
 from history import LINE_FAULTS
+from overflow_history import OverflowSettings, Policy
+from overflow_recorder import OverflowScenario
+from overflow_runner import run_overflow_scenario
 from pool_runner import run_pool_scenarios
 from pool_scenarios import POOL_SCENARIOS
 from recorder import Scenario, record_history
@@ -39,6 +43,12 @@ def parse_arguments() -> argparse.Namespace:
         nargs="*",
         help="run these scenarios, or all, on a pool; only --binary, --seed and --keep apply",
     )
+    parser.add_argument(
+        "--overflow",
+        choices=get_args(Policy),
+        help="run a surge against this policy, with --callers as the capacity",
+    )
+    parser.add_argument("--gateway-calls", type=int, help="gateway.max_calls, with --overflow")
     parser.add_argument("--keep", action="store_true", help="keep the files of a passing run too")
     arguments = parser.parse_args()
     if MIXES[arguments.faults].has_power_loss() and (missing := list_missing_requirements()):
@@ -53,6 +63,16 @@ def main() -> int:
     if arguments.pool is not None:
         names = arguments.pool or list(POOL_SCENARIOS)
         return run_pool_scenarios(arguments.binary.resolve(), names, arguments.seed, arguments.keep)
+    if arguments.overflow:
+        surge = OverflowScenario(
+            arguments.seed,
+            OverflowSettings(arguments.overflow),
+            arguments.faults,
+            arguments.duration_s,
+            arguments.callers,
+            arguments.gateway_calls,
+        )
+        return run_overflow_scenario(arguments.binary.resolve(), surge, arguments.keep)
     scenario = Scenario(
         arguments.seed,
         arguments.faults,
