@@ -78,9 +78,10 @@ pub(crate) fn is_shed(timeline: &Timeline, schedule: &Schedule) -> bool {
                 caller_end = caller_end.max(*time + sound_duration);
             }
         }
+        // A notice that starts inside her turn precedes the pause at its end.
+        let is_in_first_pause = is_in_turn || notice_time <= caller_end + MAX_PAUSE;
         (shortage.start..shortage.end + MAX_TURN_DURATION).contains(&notice_time)
-            && (notice_time <= start + MAX_NOTICE_DELAY
-                || notice_time <= caller_end + MAX_PAUSE && !has_missed_pause)
+            && (notice_time <= start + MAX_NOTICE_DELAY || is_in_first_pause && !has_missed_pause)
     })
 }
 
@@ -158,6 +159,15 @@ mod tests {
                 (114, CallEvent::TurnEnded),
             ];
             let (timeline, schedule) = build_timeline(&events, 118);
+            assert_eq!(is_shed(&timeline, &schedule), expected);
+        }
+    }
+
+    #[test]
+    fn notice_in_a_pause_of_a_turn_is_timely_unless_it_missed_an_earlier_pause() {
+        for (turn_start_s, expected) in [(95, true), (107, false)] {
+            let events = [(turn_start_s, CallEvent::TurnStarted("hello".into()))];
+            let (timeline, schedule) = build_timeline(&events, 114);
             assert_eq!(is_shed(&timeline, &schedule), expected);
         }
     }
