@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kiln_audio::g711::convert_ulaw_to_alaw;
+use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp};
 use rand::Rng;
 use rtcp_types::prelude::*;
@@ -40,6 +41,7 @@ pub(super) struct RtpSender {
     next_timestamp: u32,
     pub next_frame_at: Timestamp,
     sent_packet_count: u32,
+    is_last_frame_silent: bool,
     playout_loss: PlayoutLoss,
 }
 
@@ -62,6 +64,7 @@ impl RtpSender {
             next_timestamp: rng.random(),
             next_frame_at: now - TALKSPURT_GAP,
             sent_packet_count: 0,
+            is_last_frame_silent: false,
             playout_loss: PlayoutLoss::new(next_sequence, is_replacement),
         }
     }
@@ -75,7 +78,16 @@ impl RtpSender {
         send: impl FnOnce(&[u8]),
     ) {
         let delay = now - self.next_frame_at;
-        let starts_talkspurt = delay >= TALKSPURT_GAP;
+        let is_silent = *audio == SILENCE;
+        let ends_silence =
+            std::mem::replace(&mut self.is_last_frame_silent, is_silent) && !is_silent;
+        // A skip is inaudible in silence, and leaves the sound all of the carrier's jitter buffer.
+        let starts_talkspurt = delay
+            >= if ends_silence {
+                FRAME_DURATION
+            } else {
+                TALKSPURT_GAP
+            };
         let skipped_frame_count = if starts_talkspurt {
             delay.div_duration_f64(FRAME_DURATION) as u32
         } else {

@@ -76,13 +76,17 @@ impl TransitMeter {
         if !has_audio {
             return (!transit.sender_gap.is_zero()).then_some(transit);
         }
-        let excess = convert_micros(transit_us - source.min_transit_us);
-        transit.hold = excess.saturating_sub(MAX_SENDER_LAG);
         let lost_us = std::mem::take(&mut source.lost_us);
         transit.starts_talkspurt =
             (source.last_audio_us.replace(source.sender_us)).is_none_or(|last_us| {
                 convert_micros(source.sender_us - last_us - lost_us) >= max_interval
             });
+        // A gateway takes the timestamp of a start from its clock, in whole frames.
+        let max_lag = match transit.starts_talkspurt {
+            true => FRAME_DURATION,
+            false => MAX_SENDER_LAG,
+        };
+        transit.hold = convert_micros(transit_us - source.min_transit_us).saturating_sub(max_lag);
         let follows_held_audio =
             std::mem::replace(&mut self.is_last_audio_held, !transit.hold.is_zero());
         (follows_held_audio
@@ -136,6 +140,13 @@ mod tests {
         let transit = measure_last_packet(&[(20, 20), (220, 239)]);
         assert!(transit.hold.is_zero() && transit.starts_talkspurt);
         assert_eq!(transit.sender_gap.as_millis(), 219);
+    }
+
+    #[test]
+    fn start_of_a_talkspurt_was_held_for_its_delay_beyond_one_frame() {
+        let transit = measure_last_packet(&[(20, 75)]);
+        assert!(transit.starts_talkspurt);
+        assert_eq!(transit.hold.as_millis(), 34);
     }
 
     #[test]

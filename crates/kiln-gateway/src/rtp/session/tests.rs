@@ -146,6 +146,15 @@ fn silence_is_sent_in_real_time_except_during_a_reply() {
 }
 
 #[test]
+fn first_sound_after_silence_is_sent_within_a_frame_of_its_timestamp() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(5, &[]);
+    let now = call.session.get_last_frame_time() + Duration::from_millis(75);
+    call.session.play_frame(now, &[9; 160], &mut |_| {});
+    assert!(now - call.session.get_last_frame_time() < FRAME_DURATION);
+}
+
+#[test]
 fn encrypted_packets_that_precede_a_late_answer_are_logged_or_are_a_gap() {
     for answer_has_their_key in [true, false] {
         let [key, other_key] = [(); 2].map(|()| SrtpKey::generate(CryptoSuite::Tag80));
