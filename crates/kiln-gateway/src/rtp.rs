@@ -91,7 +91,7 @@ pub struct RtpParameters {
     /// The carrier's stream began before this leg.
     pub(crate) is_adopted: bool,
     /// The carrier has sent packets during silence too.
-    pub(crate) is_source_continuous: bool,
+    pub is_source_continuous: bool,
     /// It has sent a long silence, and has never paused.
     pub(crate) sends_all_silence: bool,
     pub(crate) confirmed_source: Option<ConfirmedSource>,

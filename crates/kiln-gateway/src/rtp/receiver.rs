@@ -92,6 +92,7 @@ impl RtpReceiver {
     pub fn assume_continuous_source(&mut self) {
         self.depacketizer.stall_sample_limit = MAX_STALL_SAMPLE_COUNT;
         self.depacketizer.suppression.sends_silence = true;
+        self.depacketizer.inherits_continuity = true;
     }
 
     /// Continues the wait of the previous gateway, whose audio stopped in speech. It is logged as a
@@ -371,6 +372,9 @@ struct Depacketizer {
     /// The samples received since the last speech or suppressed silence.
     quiet_sample_count: u32,
     is_source_continuous: bool,
+    /// The first audio sets `is_source_continuous`. Until then the timer must make frames, because an
+    /// owner without any is replaced.
+    inherits_continuity: bool,
     /// This many samples after the last audio are missing speech, unless the source shows a pause.
     stall_sample_limit: u32,
     /// The current hold has kept the caller's speech or key from the agent.
@@ -602,7 +606,8 @@ impl Depacketizer {
         if !timeline.is_on_hold() {
             self.suppression.record_audio(self.quiet_sample_count);
         }
-        self.is_source_continuous |= self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
+        self.is_source_continuous |= std::mem::take(&mut self.inherits_continuity)
+            || self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
         self.stall_sample_limit = match self.is_in_speech {
             true if self.suppression.sends_all_silence() => MEDIA_TIMEOUT_SAMPLE_COUNT,
             true if self.is_source_continuous => MAX_STALL_SAMPLE_COUNT,

@@ -971,6 +971,15 @@ fn stall_in_speech_is_a_loss_after_a_move() {
 }
 
 #[test]
+fn stall_of_a_continuous_source_directly_after_a_move_is_not_filled() {
+    let mut line = Line::new();
+    line.receiver.assume_continuous_source();
+    line.send_audio(0, 0, 'a');
+    line.advance_ms(400);
+    assert_eq!(line.take_summary(), "a");
+}
+
+#[test]
 fn frames_do_not_depend_on_the_first_packet_received() {
     let rng = &mut SmallRng::seed_from_u64(0);
     let samples = Vec::from_iter((0..9600).map(|_| rng.random_range(0xF0..0xFF)));

@@ -81,6 +81,18 @@ struct Session {
     sequence: u32,
     /// The CSeq of the re-INVITE that has no response yet.
     pending_sequence: Option<u32>,
+    /// An earlier owner has reported that the carrier sends RTP during silence.
+    is_source_continuous: bool,
+}
+
+/// Encodes the carrier's number for the call, and [`Session::is_source_continuous`].
+fn encode_state(call: u64, is_source_continuous: bool) -> Bytes {
+    Bytes::from_iter((call.to_le_bytes().into_iter()).chain([is_source_continuous.into()]))
+}
+
+fn decode_state(state: &[u8]) -> (u64, bool) {
+    let (call, flags) = (state.split_first_chunk()).expect("`state` is from `encode_state`");
+    (u64::from_le_bytes(*call), flags == [1])
 }
 
 pub(super) struct Signalling {
@@ -141,7 +153,7 @@ impl Signalling {
                     .push((leg, Reply::Refused(LegOutcome::GatewayFull)))
             }
             Request::Call(caller_number) => {
-                let carrier_state = Some(Bytes::copy_from_slice(&leg.call.to_le_bytes()));
+                let carrier_state = Some(encode_state(leg.call, false));
                 self.start_session(
                     context,
                     gateway,
@@ -245,6 +257,8 @@ impl Signalling {
                 phase,
                 sequence: 0,
                 pending_sequence: None,
+                is_source_continuous: matches!(&source, CallSource::Invited(invitation)
+                    if decode_state(&invitation.carrier_state).1),
             },
         );
         gateway.handle_command(context.now, leg.id, Command::Start(source, sender));
@@ -259,6 +273,7 @@ impl Signalling {
                 session.phase != Phase::Invited,
                 session.sequence > 0,
             );
+            parameters.is_source_continuous = session.is_source_continuous;
             // The checker needs the packets to measure a network's delay. Otherwise they only cost time.
             let has_network = context
                 .environment
@@ -286,11 +301,7 @@ impl Signalling {
             if invitation.is_duplicate_check {
                 continue;
             }
-            let call = u64::from_le_bytes(
-                invitation.carrier_state[..]
-                    .try_into()
-                    .expect("the state is the call's number"),
-            );
+            let (call, _) = decode_state(&invitation.carrier_state);
             let leg = context
                 .environment
                 .carrier_network
@@ -357,6 +368,10 @@ impl Signalling {
                 self.attach_media(context, gateway, socket.leg);
             }
             (LegEvent::OwnershipChanged(None), _) => session.sequence = session.sequence.min(1),
+            (LegEvent::ContinuityChanged(is_continuous), _) => {
+                let state = encode_state(socket.leg.call, is_continuous);
+                gateway.handle_command(context.now, id, Command::SaveState(state))
+            }
             // `PartitionCarrier` stops no request inside a dialog.
             (LegEvent::ProbeRequested, _) => {
                 gateway.handle_command(context.now, id, Command::RecordProbe { is_answered: true })
