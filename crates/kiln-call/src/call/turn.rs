@@ -280,6 +280,10 @@ impl Call {
                 .min(last_part.max_word_end_frame),
             duration_ms: decision.wait_ms,
         };
+        // The time between two legs is a pause only from the end of a word that it truncated.
+        let truncated_ms = last_word.end_frame.saturating_sub(wait.start_frame) * FRAME_MS;
+        let unlogged_pause_ms =
+            (self.line.get_unlogged_ms(sound_end_frame)).saturating_sub(truncated_ms);
         let may_shorten_guarantee =
             |gap: &Range<u32>| decision.confidence == 0.0 && gap.start < self.line.stall_end_frame;
         let trailing_gaps = gaps.filter(|gap| {
@@ -307,9 +311,7 @@ impl Call {
                     sound.recognized_end_frame >= sound.last_break.start
                         && sound.sound_end_frame - sound.last_break.end <= MAX_NOISE_FRAMES
                 }),
-            wait: wait
-                .shorten(self.line.get_unlogged_ms(sound_end_frame))
-                .skip_gaps(trailing_gaps),
+            wait: wait.shorten(unlogged_pause_ms).skip_gaps(trailing_gaps),
             wait_reason: decision.reason,
             confidence: decision.confidence,
         })

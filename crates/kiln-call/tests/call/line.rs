@@ -172,6 +172,24 @@ fn observed_time_between_two_legs_counts_toward_a_long_wait() {
 }
 
 #[test]
+fn rest_of_a_word_between_two_legs_does_not_count_toward_a_protected_pause() {
+    let mut session = Session::start_after_greeting();
+    session.say_words("four one five", 0.002, WordKind::Speech);
+    session.send_word_part("two", 0..10);
+    session.skip_time(1_000);
+    let host = &mut session.host;
+    host.append_media_record(Kind::LegStarted(LegStarted {
+        gap_ms: 1_000,
+        ..Default::default()
+    }));
+    host.call
+        .resume_playout(Default::default(), true, &mut host.context);
+    // The word has 18 frames, so it ends 160 ms into the gap.
+    let pause_ms = 1_000 - 160 + session.wait_for_agent();
+    assert!((4_000..4_300).contains(&pause_ms), "{pause_ms}");
+}
+
+#[test]
 fn new_leg_ends_a_doubtful_wait_that_is_nearly_over() {
     let mut session = Session::start_with_open_claim();
     session.say_words("the floor is ruined", 0.02, WordKind::Speech);
