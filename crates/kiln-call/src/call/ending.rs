@@ -315,6 +315,7 @@ impl Call {
         if reason != CloseReason::AgentHungUp {
             return self.start_transfer(reason, context);
         }
+        self.append_record(Kind::HangUpRequested(Default::default()), context);
         let timeout_at = context.now + HANG_UP_TIMEOUT;
         self.phase = Phase::Ending { reason, timeout_at };
         self.wakeup.wake_at(timeout_at);

@@ -148,6 +148,11 @@ fn hang_up_waits_for_late_words_and_their_repetition() {
         }
         session.send_silence(session.host.context.settings.reprompt_delay_ms - 1_000);
         assert_eq!(session.host.end_requests.is_empty(), is_repeated);
+        let last_kind = &session.host.records.last().unwrap().1.kind;
+        assert_eq!(
+            matches!(last_kind, Some(Kind::HangUpRequested(_))),
+            !is_repeated
+        );
     }
 }
 

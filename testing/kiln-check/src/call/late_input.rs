@@ -101,18 +101,32 @@ impl CallCheck<'_> {
     /// heard to its end and that was answered or closed the subject.
     fn has_continued_after(&self, record_index: usize) -> bool {
         let observation = self.observation;
-        self.iter_record_kinds().skip(record_index).any(|kind| {
-            let Kind::StepCommitted(step) = kind else {
-                return matches!(kind, Kind::LineClosed(closed) if closed.reason() == CloseReason::AgentHungUp);
-            };
-            let reply = classify_reply(&step.reply);
-            (observation.heard_runs.iter())
-                .filter(|run| is_last_word(run, step))
-                .any(|run| {
-                    observation.count_frames_by(run.last_arrival) <= observation.last_turn_frame
-                        || reply.is_call_ending || reply.question == Some(Question::AnythingElse)
-                })
-        })
+        self.find_hang_up_index() > Some(record_index)
+            || self.iter_record_kinds().skip(record_index).any(|kind| {
+                let Kind::StepCommitted(step) = kind else {
+                    return false;
+                };
+                let reply = classify_reply(&step.reply);
+                (observation.heard_runs.iter())
+                    .filter(|run| is_last_word(run, step))
+                    .any(|run| {
+                        observation.count_frames_by(run.last_arrival) <= observation.last_turn_frame
+                            || reply.is_call_ending
+                            || reply.question == Some(Question::AnythingElse)
+                    })
+            })
+    }
+
+    /// If the agent ended the call, returns the index of its last request to hang up. A log of an
+    /// earlier release has only the line's close.
+    fn find_hang_up_index(&self) -> Option<usize> {
+        let close_index = self.iter_record_kinds().position(|kind| {
+            matches!(kind, Kind::LineClosed(closed) if closed.reason() == CloseReason::AgentHungUp)
+        })?;
+        (self.iter_record_kinds().enumerate())
+            .filter_map(|(index, kind)| matches!(kind, Kind::HangUpRequested(_)).then_some(index))
+            .last()
+            .or(Some(close_index))
     }
 }
 
