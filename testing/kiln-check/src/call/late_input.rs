@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use kiln_claims::{PayoutStatement, Question, classify_reply};
+use kiln_protocol::frame::{CallerFrame, parse_packed};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{CloseReason, ConsentStep, ConsentStepKind, StepCommitted};
 
@@ -97,11 +98,11 @@ impl CallCheck<'_> {
         }
     }
 
-    /// Returns whether, after `record_index`, the agent hung up, or committed a reply that the caller
-    /// heard to its end and that was answered or closed the subject.
+    /// Returns whether the agent hung up after the audio of `record_index`, or after that record committed
+    /// a reply that the caller heard to its end and that was answered or closed the subject.
     fn has_continued_after(&self, record_index: usize) -> bool {
         let observation = self.observation;
-        self.find_hang_up_index() > Some(record_index)
+        self.find_hang_up_index() > Some(self.find_late_audio_index(record_index))
             || self.iter_record_kinds().skip(record_index).any(|kind| {
                 let Kind::StepCommitted(step) = kind else {
                     return false;
@@ -115,6 +116,26 @@ impl CallCheck<'_> {
                             || reply.question == Some(Question::AnythingElse)
                     })
             })
+    }
+
+    /// Returns the index of the first record with audio of the words in the late transcript at
+    /// `record_index`. For a late packet that is `record_index`.
+    fn find_late_audio_index(&self, record_index: usize) -> usize {
+        let Some(Kind::LateTranscript(transcript)) = self.iter_record_kinds().nth(record_index)
+        else {
+            return record_index;
+        };
+        let first_sequence = (transcript.words.iter().map(|word| word.first_frame)).min();
+        let has_audio = |kind: &Kind| {
+            matches!(kind, Kind::LateFrames(late) if late.source == transcript.source
+                && (parse_packed::<CallerFrame>(&late.frames).unwrap_or_default().iter())
+                    .any(|frame| Some(frame.sequence) >= first_sequence))
+        };
+        (self
+            .iter_record_kinds()
+            .take(record_index)
+            .position(has_audio))
+        .unwrap_or(record_index)
     }
 
     /// If the agent ended the call, returns the index of its last request to hang up. A log of an

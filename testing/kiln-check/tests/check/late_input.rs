@@ -159,23 +159,22 @@ fn copy_may_lack_a_key_only_on_twilio_and_if_the_main_gateway_died() {
 
 #[test]
 fn agent_must_not_hang_up_on_late_words_that_follow_its_farewell() {
-    for (has_earlier_request, has_later_request, expected) in [
-        (false, false, Some(WordsLost)),
-        (false, true, Some(WordsLost)),
-        (true, true, Some(WordsLost)),
-        (true, false, None),
+    // The last three records are the late frames, the farewell's step and the late transcript.
+    for (request_offsets, expected) in [
+        (&[][..], Some(WordsLost)),
+        (&[3], Some(WordsLost)),
+        (&[1], Some(WordsLost)),
+        (&[3, 0], Some(WordsLost)),
+        (&[0], None),
     ] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            let request = Kind::HangUpRequested(Default::default());
             history.spoken_words.push(("late", 810, WordKind::Speech));
-            if has_earlier_request {
-                history.add_record(810, request.clone());
-            }
             add_late_input(history, "late", "Goodbye.");
             let record_count = history.records.len();
             history.records.swap(record_count - 2, record_count - 1);
-            if has_later_request {
-                history.add_record(FRAME_COUNT, request);
+            for offset in request_offsets {
+                history.add_record(810, Kind::HangUpRequested(Default::default()));
+                history.records[record_count - 3 + offset..].rotate_right(1);
             }
             let reason = CloseReason::AgentHungUp.into();
             history.add_record(FRAME_COUNT, Kind::LineClosed(LineClosed { reason }));
