@@ -29,6 +29,8 @@ pub struct PlayoutQueue {
     pub(crate) played_frame_count: u32,
     /// When the newest caller frame arrived.
     input_at: Option<Timestamp>,
+    /// When the caller's speech was last reported as withheld, unless a frame has followed.
+    withheld_at: Option<Timestamp>,
     /// The caller frames that arrived together with that one, itself included.
     burst_frame_count: u32,
     live_epoch: Epoch,
@@ -69,6 +71,7 @@ impl PlayoutQueue {
     #[inline]
     pub(crate) fn record_input(&mut self, received_at: Timestamp) {
         let previous_at = self.input_at.replace(received_at);
+        self.withheld_at = None;
         self.burst_frame_count = match previous_at {
             Some(time) if received_at - time < FRAME_DURATION / 2 => {
                 self.burst_frame_count.saturating_add(1)
@@ -81,14 +84,18 @@ impl PlayoutQueue {
     }
 
     pub(crate) fn mark_input_overdue(&mut self, now: Timestamp) {
-        self.input_at = Some(now - MAX_INPUT_AGE);
+        self.withheld_at = Some(now);
     }
 
     /// Returns whether the next frame would start audio while caller frames are overdue. After a
     /// pause of a virtual machine or of the network, they arrive later than the timer fires.
     #[inline]
     pub(crate) fn is_start_awaiting_input(&self, now: Timestamp) -> bool {
-        (self.input_at).is_some_and(|time| (MAX_INPUT_AGE..INPUT_TIMEOUT).contains(&(now - time)))
+        (self
+            .withheld_at
+            .map(|time| time - MAX_INPUT_AGE)
+            .or(self.input_at))
+        .is_some_and(|time| (MAX_INPUT_AGE..INPUT_TIMEOUT).contains(&(now - time)))
             && self.is_start(now)
     }
 

@@ -4,6 +4,7 @@ mod apology;
 mod commands;
 mod failure;
 mod filler;
+mod hang_up;
 mod local;
 mod source;
 
@@ -20,6 +21,7 @@ use tokio::sync::mpsc;
 
 use self::apology::Apology;
 use self::filler::FillerTimer;
+use self::hang_up::HangUp;
 use self::local::PromptPlayout;
 use self::source::{Ending, Role};
 use crate::FailurePrompts;
@@ -106,6 +108,8 @@ enum Phase {
     Active,
     /// The signalling task is carrying out a transfer.
     Transferring(CloseReason),
+    /// The BYE has been sent, and the caller's last packets are still logged.
+    HangingUp(HangUp),
     /// No further frame can be logged, so a caller who is still on the line is released: at once if this
     /// gateway closes the call, and otherwise when its source has ended or its lease does.
     Closing(CloseReason),
@@ -214,12 +218,17 @@ impl Call {
 
     /// Returns whether the ingest client still accepts frames and a close for the call.
     pub fn is_open(&self) -> bool {
+        self.is_connected() || matches!(self.phase, Phase::HangingUp(_))
+    }
+
+    /// Returns whether it does, and the dialog has not ended.
+    pub fn is_connected(&self) -> bool {
         matches!(self.phase, Phase::Active | Phase::Transferring(_))
     }
 
     /// Returns whether the agent's audio reaches the caller.
     fn can_play(&self) -> bool {
-        self.is_open() && self.apology.is_none() && !self.is_muted()
+        self.is_connected() && self.apology.is_none() && !self.is_muted()
     }
 
     fn is_muted(&self) -> bool {
@@ -339,7 +348,7 @@ impl Call {
     ) {
         self.send_frames(now, context);
         if let Media::Rtp(session, _) = &self.media
-            && session.has_waiting_speech()
+            && session.may_withhold_speech(now)
             && self.is_open()
         {
             (context.driver.client).record_withheld_speech(now, self.handle);
@@ -414,9 +423,12 @@ impl Call {
         if self.is_local() {
             return self.finish(LegOutcome::Completed);
         }
-        if !self.is_open() {
-            return;
+        if self.is_connected() && !self.start_hang_up(now, context, reason) {
+            self.send_close(now, context, reason);
         }
+    }
+
+    fn send_close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
         let reason = (self.apology).map_or(reason, |_| CloseReason::PlatformFailure);
         if let (CloseReason::CallerHungUp, Media::Rtp(session, _)) = (reason, &mut self.media) {
             session.handle_hang_up(now, &mut self.timeline);
@@ -444,6 +456,9 @@ impl Call {
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
+        if let Phase::HangingUp(hang_up) = self.phase {
+            return self.advance_hang_up(now, context, hang_up);
+        }
         self.timeline.handle_timeout(now);
         let is_connected = self.is_open() || matches!(self.phase, Phase::Released | Phase::Local);
         if let Media::Rtp(session, _) = &mut self.media {
@@ -465,6 +480,9 @@ impl Call {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
+        if let Phase::HangingUp(hang_up) = self.phase {
+            return self.get_close_time(hang_up);
+        }
         (self.media.poll_timeout())
             .min(self.timeline.poll_timeout())
             .min(
@@ -559,7 +577,7 @@ impl Call {
                 LegOutcome::Moved
             }
             (_, Phase::Closing(CloseReason::PlatformFailure)) => LegOutcome::Aborted,
-            (_, Phase::Closing(_)) => LegOutcome::Completed,
+            (_, Phase::Closing(_) | Phase::HangingUp(_)) => LegOutcome::Completed,
             _ if self.apology.is_some() => return,
             _ if self.has_started && !self.role.serves_caller() => LegOutcome::Moved,
             _ if has_media && self.has_started => return self.start_apology(now, context),

@@ -16,6 +16,7 @@ mod srtp;
 mod tones;
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,8 @@ pub(crate) const PCMA: u8 = 8;
 pub(crate) const COMFORT_NOISE: u8 = 13;
 /// The second byte of an RTCP packet (RFC 5761, section 4).
 const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
+/// How far a hang-up and the last packet may arrive apart, because signalling takes another path.
+pub(crate) const MAX_HANG_UP_DELAY: Duration = Duration::from_millis(500);
 /// Replaces the key of an `INFO` request that a later request overtook. It is logged as a gap.
 pub(crate) const UNORDERED_KEY: u8 = 0;
 

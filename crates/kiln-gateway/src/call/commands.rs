@@ -11,6 +11,9 @@ use crate::media::Media;
 impl Call {
     pub fn handle_command(&mut self, now: Timestamp, context: &mut Context, command: Command) {
         match command {
+            Command::Cancel if matches!(self.phase, Phase::HangingUp(_)) => {
+                self.confirm_hang_up(now)
+            }
             Command::SaveState(state) => self.save_state(now, context, state),
             Command::CompleteReinvite if std::mem::take(&mut self.is_returning) => {
                 self.update_hold(now, context)
@@ -65,7 +68,7 @@ impl Call {
     fn fail_transfer(&mut self, now: Timestamp, context: &mut Context, failure: TransferFailed) {
         self.is_ringing_transfer_target = false;
         self.update_hold(now, context);
-        if self.is_open() {
+        if self.is_connected() {
             self.phase = Phase::Active;
             context
                 .driver

@@ -57,7 +57,11 @@ impl Call {
                     _ => LegOutcome::Completed,
                 })
             }
-            Phase::Disconnected | Phase::Released | Phase::Local | Phase::Finished => {}
+            Phase::HangingUp(_)
+            | Phase::Disconnected
+            | Phase::Released
+            | Phase::Local
+            | Phase::Finished => {}
         }
     }
 

@@ -82,7 +82,7 @@ impl Call {
         let Media::Rtp(session, _) = &self.media else {
             return false;
         };
-        session.has_waiting_speech()
+        session.may_withhold_speech(now)
             || match session.get_packet_due_time() {
                 Some(due_at) => is_packet_overdue(now, due_at),
                 None => context.is_ownership_uncertain(now),

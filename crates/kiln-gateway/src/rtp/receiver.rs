@@ -2,6 +2,7 @@
 
 mod hold_sound;
 mod packet_counts;
+mod packet_delay;
 mod suppression;
 
 use std::time::Duration;
@@ -14,12 +15,13 @@ use rtp_types::RtpPacket;
 
 use self::hold_sound::HoldSound;
 use self::packet_counts::PacketCounts;
+use self::packet_delay::PacketDelay;
 use self::suppression::{MIN_PAUSE_SAMPLE_COUNT, SuppressionHistory};
 use super::events::{PressTracker, TelephoneEvent};
 use super::keypad::{KeyMethod, Keypad};
 use super::reorder::{Continuity, ReorderBuffer};
 use super::tones::{MIN_BLOCK_COUNT, ToneDetector, ToneState};
-use super::{COMFORT_NOISE, PCMA, PCMU, UNORDERED_KEY};
+use super::{COMFORT_NOISE, MAX_HANG_UP_DELAY, PCMA, PCMU, UNORDERED_KEY};
 use crate::pacing::{AudioBudget, MAX_LEAD};
 use crate::timeline::{JITTER_ALLOWANCE, SAMPLE_DURATION, Timeline};
 
@@ -37,8 +39,6 @@ const CONTINUOUS_SOURCE_DELAY: Duration = Duration::from_secs(5);
 const MAX_STALL_SAMPLE_COUNT: u32 = 120_000;
 /// The limit (70 s) for any other. The media timeout ends the call before it, unless RTCP arrives.
 const MEDIA_TIMEOUT_SAMPLE_COUNT: u32 = 560_000;
-/// How much later than the last packet a hang-up may arrive, because signalling takes another path.
-const MAX_HANG_UP_DELAY: Duration = Duration::from_millis(500);
 /// A source that sends this many quiet samples (1 s) in a row does not suppress silence.
 const MAX_HANGOVER_SAMPLE_COUNT: u32 = 8000;
 /// If the logged silence exceeds the sender's own by this many samples (200 ms), its packets were
@@ -57,6 +57,10 @@ const DISCARDED_INPUT_LOSS: u32 = 4800;
 const MIN_ONSET_SAMPLE_COUNT: u32 = 640;
 /// A source may pause its audio for this many samples (300 ms) after a key press.
 const MAX_PAUSE_AFTER_PRESS: u32 = 2400;
+/// A packet with this delay is no evidence that the caller is still silent.
+const MAX_PACKET_DELAY: Duration = Duration::from_millis(30);
+/// For this many samples (1 s), neither are the frames that fill a stall.
+const MAX_AWAITED_SAMPLE_COUNT: u32 = 8000;
 const FRAME_SAMPLE_COUNT: u32 = FRAME_BYTES as u32;
 
 #[derive(Default)]
@@ -193,9 +197,19 @@ impl RtpReceiver {
         Some(())
     }
 
+    /// Returns whether the caller may have spoken since the newest frame: speech waits for an earlier
+    /// packet, that frame's packet was delayed, or it fills a stall.
     #[inline]
-    pub fn has_waiting_speech(&self) -> bool {
-        (self.reorder_buffer.iter_waiting_packets()).any(|packet| has_speech(&packet))
+    pub fn may_withhold_speech(&self, now: Timestamp) -> bool {
+        let depacketizer = &self.depacketizer;
+        let is_behind = match depacketizer.filled_sample_count {
+            0 => {
+                depacketizer.packet_delay.delay >= MAX_PACKET_DELAY
+                    && depacketizer.next_audio_at > Some(now)
+            }
+            count => count < MAX_AWAITED_SAMPLE_COUNT && depacketizer.is_stalled(),
+        };
+        is_behind || (self.reorder_buffer.iter_waiting_packets()).any(|packet| has_speech(&packet))
     }
 
     pub fn handle_info_key(&mut self, now: Timestamp, key: u8, timeline: &mut Timeline) {
@@ -394,6 +408,7 @@ struct Depacketizer {
     excess_loss_budget: AudioBudget,
     late_packet_budget: AudioBudget,
     counts: PacketCounts,
+    packet_delay: PacketDelay,
 }
 
 impl Depacketizer {
@@ -490,6 +505,7 @@ impl Depacketizer {
             timeline,
         );
         (self.next_timestamp, self.hold_end_timestamp) = (None, None);
+        self.packet_delay = PacketDelay::default();
     }
 
     /// Keeps the audio of a packet whose loss has been logged.
@@ -576,6 +592,7 @@ impl Depacketizer {
         (self.budget).allow_delayed_samples(self.filled_sample_count.saturating_sub(skipped_count));
         self.resolve_interval(now, packet, lost_count, timeline);
         self.record_excess(packet.timestamp());
+        self.packet_delay.record_packet(now, packet.timestamp());
         let payload = packet.payload();
         if !std::mem::replace(&mut self.is_aligned, true) {
             timeline.align_frame(compute_frame_offset(packet.timestamp(), payload.len()));

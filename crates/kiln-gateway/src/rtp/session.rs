@@ -176,10 +176,10 @@ impl RtpSession {
         self.receiver.is_source_continuous() && !self.is_on_hold()
     }
 
-    /// Returns whether a packet with speech has arrived, but waits for an earlier one.
+    /// See [`RtpReceiver::may_withhold_speech`].
     #[inline]
-    pub fn has_waiting_speech(&self) -> bool {
-        self.receiver.has_waiting_speech()
+    pub fn may_withhold_speech(&self, now: Timestamp) -> bool {
+        self.receiver.may_withhold_speech(now)
     }
 
     /// Returns when the next packet is due, if [`Self::expects_continuous_packets`].

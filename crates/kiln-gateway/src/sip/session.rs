@@ -178,19 +178,27 @@ enum Phase {
     Rescuing(Transfer),
     /// A BYE was sent or received, and the call is leaving the event loop.
     Terminating,
-    /// The BYE of a call that Kiln has given up has no response yet.
-    Aborting,
+    /// Our BYE has no response yet.
+    HangingUp {
+        is_platform_failure: bool,
+    },
     Ended,
 }
 
 impl Phase {
     /// Returns whether a BYE was sent or received.
     fn is_terminated(self) -> bool {
-        matches!(self, Self::Terminating | Self::Aborting | Self::Ended)
+        matches!(
+            self,
+            Self::Terminating | Self::HangingUp { .. } | Self::Ended
+        )
     }
 
     fn has_leg(self) -> bool {
-        !matches!(self, Self::Rescuing(_) | Self::Aborting | Self::Ended)
+        !matches!(
+            self,
+            Self::Rescuing(_) | Self::HangingUp { .. } | Self::Ended
+        )
     }
 
     fn get_transfer(self) -> Option<Transfer> {
@@ -289,7 +297,7 @@ impl Session {
             Input::Response(Method::Bye, response) => {
                 self.handle_bye_response(response.as_deref()).await
             }
-            _ if self.phase == Phase::Aborting => {}
+            _ if matches!(self.phase, Phase::HangingUp { .. }) => {}
             Input::Ack {
                 request: Some(ack),
                 carries_answer,
@@ -413,21 +421,31 @@ impl Session {
         self.leg.send_command(Command::Close(reason)).await;
     }
 
-    /// Ends the session of a call that has left the event loop.
+    /// Ends the dialog. The event loop logs the caller's RTP until the session has ended.
     fn send_bye(&mut self, is_platform_failure: bool) {
         if !std::mem::replace(&mut self.phase, Phase::Ended).is_terminated() {
-            if is_platform_failure {
-                self.phase = Phase::Aborting;
+            if self.role != Role::Copy {
+                self.phase = Phase::HangingUp {
+                    is_platform_failure,
+                };
             }
-            let headers = is_platform_failure.then(build_failure_reason);
-            self.send_request(Method::Bye, headers.into_iter().collect(), Vec::new());
+            self.send_request(
+                Method::Bye,
+                build_bye_headers(is_platform_failure),
+                Vec::new(),
+            );
         }
     }
 
     /// A 500 means that another gateway has raised the CSeq. If the audio still comes here, its
     /// re-INVITE has failed, and the caller would stay on a silent line.
     async fn handle_bye_response(&mut self, response: Option<&Response>) {
-        self.phase = Phase::Ended;
+        let Phase::HangingUp {
+            is_platform_failure,
+        } = std::mem::replace(&mut self.phase, Phase::Ended)
+        else {
+            return;
+        };
         if response.is_none_or(|response| response.status_code.code() != 500) {
             return;
         }
@@ -437,7 +455,11 @@ impl Session {
             tokio::time::sleep(MEDIA_CHECK_DELAY).await;
             if self.leg.has_media_since(check_start).await {
                 self.state.dialog.start_owner(u16::MAX);
-                return self.send_request(Method::Bye, vec![build_failure_reason()], Vec::new());
+                return self.send_request(
+                    Method::Bye,
+                    build_bye_headers(is_platform_failure),
+                    Vec::new(),
+                );
             }
         }
     }
@@ -503,8 +525,8 @@ impl Session {
     }
 }
 
-fn build_failure_reason() -> Header {
-    build_header("Reason", "SIP;cause=503")
+fn build_bye_headers(is_platform_failure: bool) -> Vec<Header> {
+    Vec::from_iter(is_platform_failure.then(|| build_header("Reason", "SIP;cause=503")))
 }
 
 fn is_success(response: &Response) -> bool {

@@ -429,6 +429,7 @@ fn failed_transfer_keeps_the_call_and_a_successful_one_ends_it() {
     );
     carrier.send_request("NOTIFY", headers, "SIP/2.0 200 OK\r\n");
     carrier.answer_request("BYE", "200 OK", "");
+    cluster.wait_for_controller(|state| state.close_reason.is_some());
     let state = cluster.lock_controller();
     assert_eq!(
         (state.close_reason, state.transfer_failure_count),

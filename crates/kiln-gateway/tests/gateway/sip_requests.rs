@@ -104,7 +104,9 @@ fn refer_and_bye_are_repeated_after_retry_after() {
     let refer = receive_repetition(&mut carrier, "REFER");
     carrier.send_response(&refer, "202 Accepted", "");
     carrier.send_request("NOTIFY", "Event: refer\r\n", "SIP/2.0 200 OK\r\n");
-    receive_repetition(&mut carrier, "BYE");
+    let bye = receive_repetition(&mut carrier, "BYE");
+    carrier.send_response(&bye, "200 OK", "");
+    cluster.wait_for_controller(|state| state.close_reason.is_some());
     let state = cluster.lock_controller();
     assert_eq!(state.close_reason, Some(CloseReason::Transferred));
     assert_eq!(state.transfer_failure_count, 0);

@@ -81,6 +81,9 @@ impl Carrier<'_, '_> {
         while let Some((arrived_at, leg, reply)) =
             self.environment.carrier_network.pop_reply(true_time)
         {
+            if let Reply::Bye { .. } = reply {
+                self.send_request(leg, Request::ByeResponse);
+            }
             if self.state.calls.contains_key(&leg.call) {
                 self.handle_reply(self.now - (true_time - arrived_at), leg, reply);
             } else if let Reply::Reinvite { .. } = reply {

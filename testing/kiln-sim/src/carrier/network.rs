@@ -38,6 +38,8 @@ pub(crate) enum Request {
     Connect,
     /// The status of the response to a re-INVITE.
     Response(u16),
+    /// The response to a BYE, of any status.
+    ByeResponse,
     Media(Vec<u8>),
     /// A SIP `INFO` request with a key.
     Key(u8),

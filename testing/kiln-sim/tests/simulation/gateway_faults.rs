@@ -361,3 +361,27 @@ fn late_audio_of_a_returning_gateway_is_logged_gradually() {
         "{duration:?} for {scan_count} scans"
     );
 }
+
+/// Creates a scenario whose SIP calls the agent ends.
+fn build_hang_up_scenario() -> Scenario {
+    let mut scenario = Scenario::new(1, Duration::from_secs(90));
+    scenario.protocol = Protocol::Sip;
+    for caller in scenario.workload.caller_types.values_mut() {
+        caller.call_duration_s = kiln_models::LogNormal::new(10.0, 10.0).unwrap();
+    }
+    scenario
+}
+
+#[test]
+fn audio_that_the_network_holds_at_the_agents_hang_up_is_logged() {
+    let mut scenario = build_hang_up_scenario();
+    let close_time = find_hang_up_time(&run_without_failures(&scenario));
+    for lead_ms in [50, 150, 300] {
+        scenario.faults = vec![Fault {
+            delay: close_time - Duration::from_millis(lead_ms),
+            ..build_fault(Action::StallCarrier, &[0, 1, 2], 0, 4)
+        }];
+        let outcome = run_without_failures(&scenario);
+        assert_eq!(get_count(&outcome, "excused.FramesAfterClose"), 0);
+    }
+}

@@ -980,6 +980,32 @@ fn stall_of_a_continuous_source_directly_after_a_move_is_not_filled() {
 }
 
 #[test]
+fn delayed_packet_withholds_speech_until_its_backlog_arrives_or_the_delay_persists() {
+    for (interval_ms, expected_count) in [(0, 4), (20, 18)] {
+        let mut line = Line::new();
+        line.send_audio(0, 0, 'a');
+        line.advance_ms(120);
+        let delayed_packets = (1..100).take_while(|sequence| {
+            line.send_packet(PCMU, *sequence, u32::from(*sequence) * 160, &[0xFE; 160]);
+            let is_withheld = line.receiver.may_withhold_speech(line.now);
+            line.advance_ms(interval_ms);
+            is_withheld
+        });
+        assert_eq!(delayed_packets.count(), expected_count, "{interval_ms}");
+    }
+}
+
+#[test]
+fn stall_before_a_new_legs_first_packet_withholds_speech_for_a_second() {
+    let mut line = Line::new();
+    line.receiver.assume_continuous_source();
+    for (duration_ms, expected) in [(400, true), (800, false)] {
+        line.advance_ms(duration_ms);
+        assert_eq!(line.receiver.may_withhold_speech(line.now), expected);
+    }
+}
+
+#[test]
 fn frames_do_not_depend_on_the_first_packet_received() {
     let rng = &mut SmallRng::seed_from_u64(0);
     let samples = Vec::from_iter((0..9600).map(|_| rng.random_range(0xF0..0xFF)));

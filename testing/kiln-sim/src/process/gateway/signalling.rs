@@ -199,6 +199,7 @@ impl Signalling {
                 gateway.handle_command(now, leg.id, Command::EndSource)
             }
             Request::Response(_) => self.sessions.get_mut(&leg.id)?.retry_reinvite(),
+            Request::ByeResponse => gateway.handle_command(now, leg.id, Command::Cancel),
             Request::Key(key) => gateway.handle_command(now, leg.id, Command::PressKey(key)),
             Request::Media(packet) if self.is_sip => {
                 gateway.handle_packet(now, gateway.find_call(leg.id), CARRIER_ADDRESS, &packet)
