@@ -130,6 +130,7 @@ impl Definition {
             sentences.push(language.get_text(Text::PolicyQuestion));
             Prompts {
                 greeting: sentences.join(" "),
+                line_fault: Some(language.get_text(Text::LineFault).into()),
                 ..language.get_prompts().clone()
             }
         });

@@ -89,6 +89,8 @@ pub struct Prompts {
     pub still_there: String,
     /// Plays when the caller's speech was recognized as nothing.
     pub say_again: String,
+    /// Plays before the agent continues after a change of gateway in which the caller's words may be missing.
+    pub line_fault: Option<String>,
     /// Announces a transfer that the platform starts.
     pub transfer: String,
     /// Plays after a failed transfer.
@@ -117,6 +119,7 @@ impl Prompts {
             filler: "One moment please.".into(),
             still_there: "Are you still there?".into(),
             say_again: "Sorry, I missed that. Could you say that again?".into(),
+            line_fault: None,
             transfer: "Sorry, I cannot continue. I am transferring you to a colleague.".into(),
             transfer_failed:
                 "Sorry, the transfer failed, but I am on the line. Can I help with anything else?"

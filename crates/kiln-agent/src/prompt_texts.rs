@@ -24,6 +24,10 @@ impl Prompts {
     ) -> Result<Self, PromptError> {
         let (mut prompts, mut has_greeting) = (Self::with_greeting(""), false);
         for (name, text) in texts {
+            if name == "line_fault" {
+                prompts.line_fault = Some(text.clone());
+                continue;
+            }
             let field = prompts
                 .list_fields()
                 .into_iter()
@@ -41,24 +45,32 @@ impl Prompts {
 
     /// Builds the prompts that a worker has declared.
     pub fn from_description(description: &AgentDescription) -> Result<Self, PromptError> {
-        let build_prompts = |language: &str, texts, word_lists: &Option<WordLists>| {
-            let prompts = Self::from_texts(texts)?;
-            Ok(Self {
-                language: language.into(),
-                word_lists: word_lists.clone().unwrap_or(prompts.word_lists),
-                ..prompts
-            })
-        };
-        let translations = (description.translations.iter())
-            .map(|(tag, texts)| build_prompts(tag, &texts.prompts, &texts.word_lists));
+        let build_prompts =
+            |language: &str, texts, word_lists: &Option<WordLists>, line_fault: &Option<String>| {
+                let prompts = Self::from_texts(texts)?;
+                Ok(Self {
+                    language: language.into(),
+                    word_lists: word_lists.clone().unwrap_or(prompts.word_lists),
+                    line_fault: line_fault.clone().or(prompts.line_fault),
+                    ..prompts
+                })
+            };
+        let translations = (description.translations.iter()).map(|(tag, texts)| {
+            build_prompts(tag, &texts.prompts, &texts.word_lists, &texts.line_fault)
+        });
         let language = (description.language.as_deref()).unwrap_or(kiln_protocol::DEFAULT_LANGUAGE);
         Ok(Self {
             translations: translations.collect::<Result<_, _>>()?,
-            ..build_prompts(language, &description.prompts, &description.word_lists)?
+            ..build_prompts(
+                language,
+                &description.prompts,
+                &description.word_lists,
+                &description.line_fault,
+            )?
         })
     }
 
-    /// Returns the texts by their field names.
+    /// Returns the texts other than `line_fault` by their field names.
     pub fn list_texts(&self) -> BTreeMap<String, String> {
         self.clone()
             .list_fields()

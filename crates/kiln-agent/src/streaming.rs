@@ -213,12 +213,14 @@ impl AnyAgent {
                 version: self.version,
             },
             prompts: self.prompts.list_texts(),
+            line_fault: self.prompts.line_fault.clone(),
             word_lists: Some(self.prompts.word_lists.clone()),
             language: Some(self.prompts.language.clone()),
             translations: (self.prompts.translations.iter())
                 .map(|prompts| {
                     let translation = Translation {
                         prompts: prompts.list_texts(),
+                        line_fault: prompts.line_fault.clone(),
                         word_lists: Some(prompts.word_lists.clone()),
                     };
                     (prompts.language.clone(), translation)

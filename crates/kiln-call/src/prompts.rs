@@ -24,11 +24,13 @@ pub enum PromptKind {
     TransferFailed,
     /// Precedes a hang-up after repeated silence.
     Goodbye,
+    /// Precedes the agent's next words after a gap between two sources.
+    LineFault,
 }
 
 impl PromptKind {
     /// Every kind.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Greeting,
         Self::Filler,
         Self::StillThere,
@@ -36,6 +38,7 @@ impl PromptKind {
         Self::Transfer,
         Self::TransferFailed,
         Self::Goodbye,
+        Self::LineFault,
     ];
 }
 

@@ -6,6 +6,7 @@ use kiln_protocol::Epoch;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{ConsentMark, ConsentStepKind, Record, StepCommitted};
 
+use crate::line::MIN_GAP_FRAMES;
 use crate::timing::to_frame_count;
 use crate::{PromptKind, Prompts};
 
@@ -31,6 +32,8 @@ pub(crate) struct RepeatRequests {
     /// The last prompt was cancelled before its end, and the caller has not spoken since it began.
     pub is_prompt_unheard: bool,
     has_caller_spoken: bool,
+    /// A gap between two sources may hide a word, and neither a turn nor any speech has followed it.
+    pub is_gap_unannounced: bool,
 }
 
 impl RepeatRequests {
@@ -48,6 +51,15 @@ impl RepeatRequests {
     }
 
     pub fn apply_record(&mut self, record: &Record, prompts: &Prompts) {
+        match &record.kind {
+            Some(Kind::LegStarted(started)) if !started.is_continuous() => {
+                self.is_gap_unannounced |= to_frame_count(started.gap_ms) >= MIN_GAP_FRAMES
+            }
+            Some(Kind::SegmentStarted(_) | Kind::StepCommitted(StepCommitted { step: 0, .. })) => {
+                self.is_gap_unannounced = false
+            }
+            _ => {}
+        }
         match &record.kind {
             Some(Kind::LateTranscript(late))
                 if (late.words.iter()).any(|word| !prompts.lexicon.is_backchannel(&word.text)) =>

@@ -71,16 +71,17 @@ impl PromptSynthesis {
     ) -> Self {
         let lexicon = Some(Lexicon::from(&texts.word_lists));
         let texts = PromptKind::ALL.map(|kind| match kind {
-            PromptKind::Greeting => &texts.greeting,
+            PromptKind::Greeting => texts.greeting.as_str(),
             PromptKind::Filler => &texts.filler,
             PromptKind::StillThere => &texts.still_there,
             PromptKind::SayAgain => &texts.say_again,
             PromptKind::Transfer => &texts.transfer,
             PromptKind::TransferFailed => &texts.transfer_failed,
             PromptKind::Goodbye => &texts.goodbye,
+            PromptKind::LineFault => texts.line_fault.as_deref().unwrap_or_default(),
         });
         let mut synthesis = Self {
-            texts: texts.map(String::clone),
+            texts: texts.map(String::from),
             partial_prompts: Default::default(),
             requested_at: [now; _],
             completed_count: 0,

@@ -33,6 +33,7 @@ pub fn select_prompt_text(texts: &kiln_agent::Prompts, kind: PromptKind) -> &str
         PromptKind::Transfer => &texts.transfer,
         PromptKind::TransferFailed => &texts.transfer_failed,
         PromptKind::Goodbye => &texts.goodbye,
+        PromptKind::LineFault => texts.line_fault.as_deref().unwrap_or_default(),
     }
 }
 

@@ -390,6 +390,7 @@ impl Call {
         }
         if self.phase == Phase::Talking {
             self.advance_attempt(turn.as_ref(), context);
+            self.queue_gap_notice(turn.is_some(), context);
             self.advance_silence(turn.as_ref(), context);
         }
         if self.is_raise_pending() {

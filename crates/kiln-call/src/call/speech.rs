@@ -60,13 +60,30 @@ impl Call {
 
     /// Queues the due prompt, again if an epoch raise has discarded it.
     pub(super) fn queue_due_prompt(&mut self, has_open_turn: bool, context: &Context) {
-        let is_queued = |clip: &Clip| clip.step_id.is_none() && clip.start_index.is_none();
         if let Some(kind) = self.due_prompt.get_unstarted_kind()
             && !(kind == PromptKind::Goodbye && has_open_turn)
-            && !self.playout.clips.iter().any(is_queued)
+            && !self.has_queued_prompt()
         {
             self.queue_prompt(kind, context);
         }
+    }
+
+    /// Tells the caller of a gap in which she may have interrupted the agent, before the agent goes on.
+    /// After any other gap, her turn's reply or [`PromptKind::SayAgain`] tells her.
+    pub(super) fn queue_gap_notice(&mut self, has_open_turn: bool, context: &Context) {
+        if self.repeat_requests.is_gap_unannounced
+            && !has_open_turn
+            && self.recognizer.is_caller_silent()
+            && (self.has_unfinished_speech() || self.actions.has_foreground_request())
+            && self.due_prompt.get_unstarted_kind().is_none()
+            && !self.has_queued_prompt()
+        {
+            self.queue_prompt(PromptKind::LineFault, context);
+        }
+    }
+
+    fn has_queued_prompt(&self) -> bool {
+        (self.playout.clips.iter()).any(|clip| clip.step_id.is_none() && clip.start_index.is_none())
     }
 
     pub(super) fn handle_audio_chunk(

@@ -157,6 +157,28 @@ fn hang_up_waits_for_late_words_and_their_repetition() {
 }
 
 #[test]
+fn gap_that_may_hide_an_interruption_is_announced_before_the_reply_continues() {
+    for (gap_ms, expected_count) in [(900, 1), (60, 0)] {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence("that is all goodbye");
+        session.wait_for_words("Thank you");
+        let host = &mut session.host;
+        host.take_over(true, false);
+        host.append_media_record(Kind::LegStarted(LegStarted {
+            gap_ms,
+            ..Default::default()
+        }));
+        (host.call).resume_playout(Default::default(), true, &mut host.context);
+        session.wait_for_words("Goodbye.");
+        let notices = session.host.records.iter().filter(|(_, record)| {
+            matches!(&record.kind, Some(Kind::SegmentStarted(segment))
+                if segment.text == "Sorry, the line broke up.")
+        });
+        assert_eq!(notices.count(), expected_count, "{gap_ms}");
+    }
+}
+
+#[test]
 fn late_answer_to_an_offer_repeats_it_without_the_reprompt_delay() {
     let mut session = Session::start_after_offer();
     let position = session.host.call.get_frame_count();
