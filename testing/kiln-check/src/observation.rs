@@ -35,6 +35,10 @@ pub struct PacketTransit {
     pub hold: Duration,
     /// The gateway sent no audio in the 60 ms before this packet's.
     pub starts_talkspurt: bool,
+    /// Its timestamp follows that of the last audio, so the gateway sent it within 80 ms of that.
+    pub continues_audio: bool,
+    /// The arrival time of the stream's first audio, and the longer `hold` that this faster packet proves for it.
+    pub first_audio_hold: Option<(Timestamp, Duration)>,
     /// If not zero, the gateway sent nothing, not even silence, for up to this long before it.
     pub sender_gap: Duration,
 }
@@ -142,11 +146,13 @@ pub(crate) struct HeardRun {
     /// How long before `first_arrival` and `last_arrival` those frames can have arrived.
     first_uncertainty_us: u32,
     last_uncertainty_us: u32,
-    /// [`PacketTransit::hold`] of the first and the last frame. All frames are held, or none is.
+    /// [`PacketTransit::hold`] of the first and the last frame.
     first_hold_us: u32,
     last_hold_us: u32,
     /// [`PacketTransit::starts_talkspurt`], where the transit was recorded.
     pub(crate) starts_talkspurt: bool,
+    /// The same for [`PacketTransit::continues_audio`].
+    pub(crate) continues_audio: bool,
     pub(crate) follows_packet_loss: bool,
 }
 
@@ -234,6 +240,12 @@ impl CallObservation {
     /// Records the transit of a packet. It applies to the next agent frame, if its time is `arrived_at`.
     pub fn record_packet_transit(&mut self, arrived_at: Timestamp, transit: PacketTransit) {
         self.pending_transit = Some((arrived_at, transit));
+        if let Some((first_arrival, hold)) = transit.first_audio_hold
+            && let Some(run) =
+                (self.heard_runs.iter_mut()).find(|run| run.first_arrival == first_arrival)
+        {
+            run.first_hold_us = hold.as_micros().try_into().unwrap_or(u32::MAX);
+        }
         if !transit.sender_gap.is_zero() {
             (self.sender_gaps).push(arrived_at - transit.sender_gap - transit.hold..arrived_at);
         }
@@ -385,6 +397,7 @@ impl CallObservation {
             first_hold_us: hold_us,
             last_hold_us: hold_us,
             starts_talkspurt: transit.starts_talkspurt,
+            continues_audio: transit.continues_audio,
             follows_packet_loss,
         });
     }

@@ -41,7 +41,8 @@ pub(super) struct RtpSender {
     next_timestamp: u32,
     pub next_frame_at: Timestamp,
     sent_packet_count: u32,
-    is_last_frame_silent: bool,
+    /// When the last frame was sent, unless it was silent.
+    last_sound_at: Option<Timestamp>,
     playout_loss: PlayoutLoss,
 }
 
@@ -64,7 +65,7 @@ impl RtpSender {
             next_timestamp: rng.random(),
             next_frame_at: now - TALKSPURT_GAP,
             sent_packet_count: 0,
-            is_last_frame_silent: false,
+            last_sound_at: None,
             playout_loss: PlayoutLoss::new(next_sequence, is_replacement),
         }
     }
@@ -78,12 +79,13 @@ impl RtpSender {
         send: impl FnOnce(&[u8]),
     ) {
         let delay = now - self.next_frame_at;
-        let is_silent = *audio == SILENCE;
-        let ends_silence =
-            std::mem::replace(&mut self.is_last_frame_silent, is_silent) && !is_silent;
-        // A skip is inaudible in silence, and leaves the sound all of the carrier's jitter buffer.
+        let last_sound_at =
+            std::mem::replace(&mut self.last_sound_at, (*audio != SILENCE).then_some(now));
+        // A skip is inaudible after silence or a gap, and leaves the sound all of the carrier's jitter buffer.
+        let starts_sound = *audio != SILENCE
+            && last_sound_at.is_none_or(|time| now - time > FRAME_DURATION + TALKSPURT_GAP);
         let starts_talkspurt = delay
-            >= if ends_silence {
+            >= if starts_sound {
                 FRAME_DURATION
             } else {
                 TALKSPURT_GAP

@@ -22,6 +22,33 @@ struct Source {
     last_audio_us: Option<i64>,
     /// The duration of the packets that the network has lost since the last audio.
     lost_us: i64,
+    first_audio: Option<FirstAudio>,
+}
+
+/// A source's first audio, which may have no faster packet before it.
+#[derive(Clone, Copy, Debug)]
+struct FirstAudio {
+    arrival: Timestamp,
+    transit_us: i64,
+    hold: Duration,
+}
+
+impl Source {
+    /// A gateway sends a packet less than `max_lag` after the time of its timestamp.
+    fn compute_hold(&self, transit_us: i64, max_lag: Duration) -> Duration {
+        convert_micros(transit_us - self.min_transit_us).saturating_sub(max_lag)
+    }
+
+    /// Returns [`PacketTransit::first_audio_hold`], if `min_transit_us` has raised it.
+    fn update_first_hold(&mut self) -> Option<(Timestamp, Duration)> {
+        let hold = self.compute_hold(self.first_audio?.transit_us, FRAME_DURATION);
+        let first = self
+            .first_audio
+            .as_mut()
+            .filter(|first| hold > first.hold)?;
+        first.hold = hold;
+        Some((first.arrival, hold))
+    }
 }
 
 /// Follows the packets of one call.
@@ -50,6 +77,7 @@ impl TransitMeter {
             min_transit_us: arrival.as_micros() as i64,
             last_audio_us: None,
             lost_us: 0,
+            first_audio: None,
         }));
         let step_us =
             i64::from(rtp_timestamp.wrapping_sub(source.rtp_timestamp) as i32) * SAMPLE_US;
@@ -72,11 +100,14 @@ impl TransitMeter {
         }
         if !has_audio || !transit.sender_gap.is_zero() {
             source.min_transit_us = source.min_transit_us.min(transit_us);
+            transit.first_audio_hold = source.update_first_hold();
         }
         if !has_audio {
-            return (!transit.sender_gap.is_zero()).then_some(transit);
+            return (transit != PacketTransit::default()).then_some(transit);
         }
         let lost_us = std::mem::take(&mut source.lost_us);
+        transit.continues_audio =
+            source.last_audio_us == Some(source.sender_us - FRAME_DURATION.as_micros() as i64);
         transit.starts_talkspurt =
             (source.last_audio_us.replace(source.sender_us)).is_none_or(|last_us| {
                 convert_micros(source.sender_us - last_us - lost_us) >= max_interval
@@ -86,11 +117,17 @@ impl TransitMeter {
             true => FRAME_DURATION,
             false => MAX_SENDER_LAG,
         };
-        transit.hold = convert_micros(transit_us - source.min_transit_us).saturating_sub(max_lag);
+        transit.hold = source.compute_hold(transit_us, max_lag);
+        source.first_audio.get_or_insert(FirstAudio {
+            arrival,
+            transit_us,
+            hold: transit.hold,
+        });
         let follows_held_audio =
             std::mem::replace(&mut self.is_last_audio_held, !transit.hold.is_zero());
         (follows_held_audio
             || lost_us > 0
+            || transit.continues_audio && arrival_interval > MAX_SENDER_LAG
             || self.is_last_audio_held
             || !transit.sender_gap.is_zero())
         .then_some(transit)
@@ -147,6 +184,27 @@ mod tests {
         let transit = measure_last_packet(&[(20, 75)]);
         assert!(transit.starts_talkspurt);
         assert_eq!(transit.hold.as_millis(), 34);
+    }
+
+    #[test]
+    fn faster_packet_proves_the_hold_of_a_streams_first_audio() {
+        let (mut meter, arrival) = (TransitMeter::default(), Timestamp::from_millis(1100));
+        assert!(
+            meter
+                .handle_packet(arrival, (7, 0, 0), true)
+                .unwrap()
+                .hold
+                .is_zero()
+        );
+        let transit = meter.handle_packet(Timestamp::from_millis(1500), (7, 1, 4000), false);
+        let (time, hold) = transit.unwrap().first_audio_hold.unwrap();
+        assert_eq!((time, hold.as_millis()), (arrival, 80));
+    }
+
+    #[test]
+    fn only_a_packet_with_the_next_timestamp_continues_the_audio() {
+        assert!(measure_last_packet(&[(20, 5), (40, 90)]).continues_audio);
+        assert!(!measure_last_packet(&[(20, 5), (80, 90)]).continues_audio);
     }
 
     #[test]

@@ -103,11 +103,12 @@ impl CallCheck<'_> {
         if !self.can_hold_runs(burst.iter()) {
             return false;
         }
-        // A packet that was held or follows a loss may continue the audio before it, and hide the
+        // A packet that was held, follows a loss or has the next timestamp may continue the audio before it, and hide the
         // gap before a later restart.
         let starts = burst.iter().enumerate().filter(|(index, run)| {
-            let follows_network_loss = run.follows_packet_loss && self.faults.has_carrier_network;
-            run.starts_talkspurt || (*index == 0 && !run.is_held() && !follows_network_loss)
+            let follows_network_gap =
+                (run.follows_packet_loss || run.continues_audio) && self.faults.has_carrier_network;
+            run.starts_talkspurt || (*index == 0 && !run.is_held() && !follows_network_gap)
         });
         let mut has_held_speech = false;
         for (_, run) in starts {

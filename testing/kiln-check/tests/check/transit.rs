@@ -110,6 +110,30 @@ fn gap_is_a_restart_only_if_the_gateway_made_it() {
 }
 
 #[test]
+fn start_is_excused_by_its_timestamp_or_by_a_later_and_faster_packet() {
+    // The confirmation arrives 200 ms into the caller's word.
+    for (has_network, continues_audio, hold_ms, expected) in [
+        (true, true, 0, None),
+        (false, true, 0, Some(TalkOvers)),
+        (true, false, 120, None),
+        (true, false, 40, Some(TalkOvers)),
+        (false, false, 120, Some(TalkOvers)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.faults.has_carrier_network = has_network;
+            (history.spoken_words).push(("also", 591, WordKind::Speech));
+            let first = &mut history.agent_frames[OFFER_FRAME_COUNT];
+            first.transit.continues_audio = continues_audio;
+            first.transit.starts_talkspurt = !continues_audio;
+            let hold = (first.arrived_at, Duration::from_millis(hold_ms));
+            history.agent_frames[OFFER_FRAME_COUNT + 20]
+                .transit
+                .first_audio_hold = Some(hold);
+        });
+    }
+}
+
+#[test]
 fn late_speech_excuses_a_start_only_if_the_gateway_was_reading_earlier_frames() {
     // The reply starts 200 ms into the caller's word. Until `read_frame`, the gateway reads
     // either nothing or a stream whose delay grows. Its own pause is no delay of the network.

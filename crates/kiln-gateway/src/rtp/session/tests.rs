@@ -155,6 +155,17 @@ fn first_sound_after_silence_is_sent_within_a_frame_of_its_timestamp() {
 }
 
 #[test]
+fn sound_after_a_gap_of_over_60_ms_never_has_the_next_timestamp() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(5, &[]);
+    let now = call.session.get_last_frame_time();
+    call.session.play_frame(now, &[9; 160], &mut |_| {});
+    let frame_time = call.session.get_last_frame_time();
+    (call.session).play_frame(now + Duration::from_millis(85), &[9; 160], &mut |_| {});
+    assert!(call.session.get_last_frame_time() > frame_time + FRAME_DURATION);
+}
+
+#[test]
 fn encrypted_packets_that_precede_a_late_answer_are_logged_or_are_a_gap() {
     for answer_has_their_key in [true, false] {
         let [key, other_key] = [(); 2].map(|()| SrtpKey::generate(CryptoSuite::Tag80));
