@@ -222,7 +222,7 @@ impl Call {
     }
 
     /// Returns whether it does, and the dialog has not ended.
-    pub fn is_connected(&self) -> bool {
+    fn is_connected(&self) -> bool {
         matches!(self.phase, Phase::Active | Phase::Transferring(_))
     }
 

@@ -647,7 +647,7 @@ impl Gateway {
             .count();
         self.retired_count = retired_calls.count();
         let open_calls =
-            (self.calls.iter()).filter(|(_, call)| call.is_connected() && !call.is_retired());
+            (self.calls.iter()).filter(|(_, call)| call.is_open() && !call.is_retired());
         let silence_weight = open_calls
             .map(|(_, call)| get_silence_weight(&call.media))
             .sum();

@@ -134,7 +134,7 @@ pub enum Command {
     Close(CloseReason),
     /// Stops receiving and leaves the call to its other sources.
     EndSource,
-    /// Abandons a call that is not yet carrying audio.
+    /// Signalling has ended. That abandons a call without audio, and confirms a hang-up.
     Cancel,
     /// Closes a Twilio stream and leaves the call open, so that Twilio follows the redirect.
     Redirect,

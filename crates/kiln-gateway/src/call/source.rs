@@ -65,6 +65,7 @@ impl Call {
     /// Returns whether the carrier has left this source, so that its silence says nothing about the gateway.
     pub fn is_retired(&self) -> bool {
         self.ending.is_some() && !self.role.serves_caller()
+            || matches!(self.phase, Phase::HangingUp(_))
     }
 
     /// Returns whether the log has ended the call, so that no controller will continue it.

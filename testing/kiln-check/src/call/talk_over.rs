@@ -103,8 +103,8 @@ impl CallCheck<'_> {
         if !self.can_hold_runs(burst.iter()) {
             return false;
         }
-        // A packet that was held, follows a loss or has the next timestamp may continue the audio before it, and hide the
-        // gap before a later restart.
+        // A packet that was held, follows a loss or has the next timestamp may continue the audio
+        // before it, and hide the gap before a later restart.
         let starts = burst.iter().enumerate().filter(|(index, run)| {
             let follows_network_gap =
                 (run.follows_packet_loss || run.continues_audio) && self.faults.has_carrier_network;
