@@ -264,6 +264,9 @@ pub enum Exemption {
     StartsAfterDamagedWord,
     /// The tool gave a lookup up, and told the agent so. Any other result needs a ledger entry.
     LookupsTimedOut,
+    /// Before an upgrade, version 3 of the claims agent noted a contact number that the caller said in that
+    /// turn and then corrected. Only later versions promise to confirm it.
+    ContactNumbersOfReleasedAgent,
 }
 
 /// How often each exemption was used. Unused ones are absent.

@@ -4,6 +4,7 @@ mod listener;
 mod meter;
 mod persona;
 mod prediction;
+mod released_agent;
 mod speaker;
 
 use std::time::Duration;

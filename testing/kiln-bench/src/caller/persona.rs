@@ -15,7 +15,7 @@ use kiln_claims::{HeardReply, PayoutStatement, Question};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{Behavior, Reaction, TurnContext, TurnPlan};
+use super::{Behavior, Reaction, TurnContext, TurnPlan, released_agent};
 use crate::random::{convert_ms, derive_rng, draw_ms, draw_poisson_gap};
 use crate::speech::{Composer, TurnKind, Utterance};
 
@@ -367,8 +367,8 @@ impl Behavior for Persona {
             self.payout_state,
             PayoutState::Outstanding | PayoutState::Unconfirmed
         );
-        let kind = self
-            .choose_answer(context)
+        let kind = released_agent::choose_answer(&context.reply.words, &self.facts)
+            .or_else(|| self.choose_answer(context))
             .unwrap_or_else(|| self.choose_next_topic(context.time, &mut rng));
         let utterance = self.compose_utterance(kind, context, &mut rng);
         match utterance.kind {

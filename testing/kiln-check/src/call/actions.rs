@@ -12,7 +12,7 @@ use crate::ledger::{ActionFacts, ActionState, hash_request};
 const LOOKUP_TIMEOUT_BODY: &str = r#"{"error":"the claims system did not answer"}"#;
 
 impl CallCheck<'_> {
-    pub(super) fn collect_actions(&self, log_indexes: &LogIndexes) -> Vec<ActionFacts> {
+    pub(super) fn collect_actions(&mut self, log_indexes: &LogIndexes) -> Vec<ActionFacts> {
         let mut actions: Vec<(ActionId, ActionFacts)> = Vec::new();
         let mut requests = Vec::new();
         for kind in self.iter_record_kinds() {
@@ -43,7 +43,7 @@ impl CallCheck<'_> {
                     facts.is_released = !action.needs_hold && request.is_none();
                     facts.approval_problem = match facts.operation == Operation::PayOffer {
                         true => self.find_consent_problem(id, action, log_indexes),
-                        false => self.find_intent_problem(action),
+                        false => self.find_intent_problem(action, step),
                     };
                     actions.push((id, facts));
                 }

@@ -1,15 +1,24 @@
 //! Judges claims, contact numbers and cancellations by what the caller meant.
 
+use kiln_agent::spoken::spell_digits;
 use kiln_claims::api::{NewClaim, Note, NoteKind, Operation};
 use kiln_protocol::dialogue::{Action, ActionStatus};
-use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{StepCommitted, record::Kind};
 
 use super::CallCheck;
+use crate::findings::Exemption;
 use crate::findings::ViolationKey::ActionsUncommitted;
+
+/// The version of the claims agent in `e43f86a1`.
+const RELEASED_AGENT_VERSION: u32 = 3;
 
 impl CallCheck<'_> {
     /// Explains why the claims system must not get `action`, which is not a payout.
-    pub(super) fn find_intent_problem(&self, action: &Action) -> Option<String> {
+    pub(super) fn find_intent_problem(
+        &mut self,
+        action: &Action,
+        step: &StepCommitted,
+    ) -> Option<String> {
         let intent = self.observation.intent.as_ref()?;
         match Operation::from_tool_name(&action.tool)? {
             Operation::OpenClaim => {
@@ -25,9 +34,22 @@ impl CallCheck<'_> {
             }
             Operation::AddNote => {
                 let note: Note = serde_json::from_str(&action.arguments).ok()?;
-                (note.kind == NoteKind::ContactNumber
-                    && !intent.contact_numbers.contains(&note.text))
-                .then(|| format!("the caller did not give the contact number {}", note.text))
+                if note.kind != NoteKind::ContactNumber
+                    || intent.contact_numbers.contains(&note.text)
+                {
+                    return None;
+                }
+                let version = step.plan.agent_version.or(step.input.state_version);
+                if version == Some(RELEASED_AGENT_VERSION)
+                    && step.input.transcript.contains(&spell_digits(&note.text))
+                {
+                    (self.findings.excused).add(Exemption::ContactNumbersOfReleasedAgent, 1);
+                    return None;
+                }
+                Some(format!(
+                    "the caller did not give the contact number {}",
+                    note.text
+                ))
             }
             _ => None,
         }

@@ -5,9 +5,9 @@ use kiln_check::{CallObservation, CallerIntent, Transport};
 use kiln_claims::api::Operation;
 use kiln_protocol::CallId;
 use kiln_protocol::dialogue::ActionStatus;
-use kiln_protocol::record::ExecutionDeferred;
 use kiln_protocol::record::record::Kind;
-use serde_json::json;
+use kiln_protocol::record::{ExecutionDeferred, StepCommitted};
+use serde_json::{Value, json};
 
 use crate::history::*;
 use crate::violations::assert_key_on;
@@ -20,15 +20,51 @@ fn record_intent(observation: &mut CallObservation, has_objected: bool) {
     });
 }
 
+fn build_note(text: &str) -> (Operation, Value) {
+    let note =
+        json!({"policy_number": "1", "caller_number": "", "kind": "contact_number", "text": text});
+    (Operation::AddNote, note)
+}
+
+/// Returns the step that plans the action.
+fn replace_first_action<'a>(
+    history: &'a mut History,
+    operation: Operation,
+    arguments: &Value,
+) -> &'a mut StepCommitted {
+    history.prepare_observation = |observation| record_intent(observation, false);
+    let request = &mut history.ledger[0].request;
+    (request.operation, request.body) = (operation, arguments.to_string());
+    let Some(Kind::StepCommitted(step)) = &mut history.records[1].kind else {
+        panic!("record 1 is not the first step");
+    };
+    let action = &mut step.plan.actions[0];
+    (action.tool, action.arguments) = (operation.tool_name().into(), arguments.to_string());
+    step
+}
+
+#[test]
+fn only_the_released_agent_may_note_a_spoken_number_that_the_caller_corrects() {
+    for (agent_version, number, expected_count) in [(3, "78", 0), (3, "79", 1), (5, "78", 1)] {
+        let (mut history, (operation, note)) =
+            (History::new(Transport::Ingest), build_note(number));
+        let step = replace_first_action(&mut history, operation, &note);
+        step.input.state_version = Some(agent_version);
+        step.input.transcript = "call seven eight".into();
+        let counts = history.build_report().violations.counts;
+        let count = counts.get(&ActionsUncommitted).copied().unwrap_or(0);
+        assert_eq!(
+            count, expected_count,
+            "version {agent_version}, number {number}"
+        );
+    }
+}
+
 #[test]
 fn claim_and_contact_number_must_be_the_callers() {
     let build_claim = |policy: &str, others: &[&str]| {
         let claim = json!({"policy_number": policy, "caller_number": "", "description": "", "distinct_from": others});
         (Operation::OpenClaim, claim)
-    };
-    let build_note = |text: &str| {
-        let note = json!({"policy_number": "1", "caller_number": "", "kind": "contact_number", "text": text});
-        (Operation::AddNote, note)
     };
     for ((operation, arguments), is_wrong) in [
         (build_claim("1", &[]), false),
@@ -39,14 +75,7 @@ fn claim_and_contact_number_must_be_the_callers() {
     ] {
         let expected = is_wrong.then_some(ActionsUncommitted);
         assert_key_on(Transport::Ingest, expected, |history| {
-            history.prepare_observation = |observation| record_intent(observation, false);
-            let request = &mut history.ledger[0].request;
-            (request.operation, request.body) = (operation, arguments.to_string());
-            let Some(Kind::StepCommitted(step)) = &mut history.records[1].kind else {
-                panic!("record 1 is not the first step");
-            };
-            let action = &mut step.plan.actions[0];
-            (action.tool, action.arguments) = (operation.tool_name().into(), arguments.to_string());
+            replace_first_action(history, operation, &arguments);
         });
     }
 }
