@@ -19,7 +19,7 @@ use crate::aligned_buffer::AlignedBuffer;
 use crate::{Location, Position, compute_crc32c};
 
 /// Rises with each release whose records an earlier one would misread, which then refuses to start.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 pub(crate) const MIN_FORMAT_VERSION: u32 = 2;
 pub(crate) const BATCH_HEADER_BYTES: usize = size_of::<BatchHeader>();
 pub(crate) const BLOB_HEADER_BYTES: usize = size_of::<BlobHeader>();

@@ -1,8 +1,8 @@
-//! Data that releases 0.1.0 (`da03fc8`) and 0.2.0 (`54a6eee`) wrote opens whole.
+//! Data that releases 0.1.0 (`da03fc8`), 0.2.0 (`54a6eee`) and `e43f86a1` wrote opens whole.
 //!
 //! Each `data.tar.gz` has the journals, archive and ledger of a cluster of that release, killed during a
 //! payout's hold. It holds that live call, a paid one, a parked one and one without a payout.
-//! `expected.json` has what the same release exported after a restart. Never regenerate either.
+//! `expected.json` has what the same release exported after a restart. Never regenerate them.
 
 use std::process::Command;
 
@@ -81,6 +81,29 @@ fn calls_of_release_0_2_0_open_whole_with_the_agents_audio() {
     );
 }
 
+#[test]
+fn calls_of_release_e43f86a1_open_whole() {
+    check_released_data("e43f86a1", &[]);
+}
+
+fn assert_searches_find(directory: &ClusterDirectory, call: &Value) {
+    let labels = &call["labels"];
+    for (option, value) in [
+        ("caller", &call["caller"]),
+        ("policy", &labels["policy"]),
+        ("claim", &labels["claim"]),
+    ] {
+        let output = directory.read_output(&format!(
+            "calls list --{option}={}",
+            value.as_str().unwrap()
+        ));
+        assert!(
+            output.contains(call["id"].as_str().unwrap()),
+            "--{option}={value}: {output}"
+        );
+    }
+}
+
 /// `later_call_ids` name the older parked payout's policy after its offer, and prove no approval.
 fn check_released_data(version: &str, later_call_ids: &[&str]) -> ClusterDirectory {
     let directory = extract_released_data(version);
@@ -102,6 +125,7 @@ fn check_released_data(version: &str, later_call_ids: &[&str]) -> ClusterDirecto
             &expected["call"],
         );
         assert_frames(&directory, id, &expected);
+        assert_searches_find(&directory, &expected["call"]);
         let path = directory.0.path().join(format!("{id}.wav"));
         std::fs::write(&path, "").unwrap();
         directory.read_output(&format!("calls export {id} {id}.wav"));
@@ -175,7 +199,7 @@ fn execute_payout(directory: &ClusterDirectory, action: &Value, review_ids: &[&s
     }
 }
 
-/// Both releases refuse a journal that has a batch of any format version but 2.
+/// Every release refuses a journal that has a batch of a format version above 3.
 fn assert_downgrade_is_refused(directory: &ClusterDirectory) {
     directory.read_output("cluster down");
     for zone in 0..3 {
@@ -187,7 +211,7 @@ fn assert_downgrade_is_refused(directory: &ClusterDirectory) {
             .map(|entry| entry.unwrap().path())
             .filter(|path| path.extension().is_some_and(|name| name == "segment"))
             .any(|path| {
-                let is_newer = |block: &[u8]| block[4..8] == *b"KILN" && block[8] > 2;
+                let is_newer = |block: &[u8]| block[4..8] == *b"KILN" && block[8] > 3;
                 std::fs::read(path)
                     .unwrap()
                     .chunks_exact(4096)
