@@ -1,4 +1,4 @@
-"""Plots p90 latency against cut-offs from a CSV file of figures that `measure_turns` printed.
+"""Plots p90 latency against cut-offs from the CSV columns p90_ms, cut_off_percent and settings.
 
 Usage: plot_turn_policy.py MEASUREMENTS.csv PLOT.svg. Requires matplotlib.
 """

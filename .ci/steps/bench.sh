@@ -3,7 +3,7 @@
 # phase: quiet
 set -euo pipefail
 
-mypy --strict benches/measure_published.py benches/run_cluster.py
+mypy --strict benches/compare_released_data.py benches/measure_published.py benches/run_cluster.py
 work_directory=$(mktemp -d)
 cd "$work_directory"
 trap '"$KILN_BIN" cluster down; rm -rf "$work_directory"' EXIT
