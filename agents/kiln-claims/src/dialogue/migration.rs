@@ -5,19 +5,18 @@
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::state::{KnownClaim, NumberKind, Payout, Phase, Request, State};
+use super::state::{KnownClaim, NumberKind, Payout, Phase, Request, Scope, State};
 use crate::api::{Claim, Operation};
 use crate::language::Language;
 
 /// Each of these fields is an objection or a cancellation in progress, which a person takes over.
-const HANDOVER_FIELDS: [&str; 10] = [
+const HANDOVER_FIELDS: [&str; 9] = [
     "deferred_handover",
     "delayed_payouts",
     "due_cancellations",
     "proposed_cancellations",
     "unanswered_cancellations",
     "may_have_withdrawn",
-    "has_objected",
     "is_transfer_due",
     "is_hang_up_due",
     "is_payout_blocked",
@@ -38,6 +37,7 @@ pub(super) fn convert_state(old: &Value) -> State {
         ..State::default()
     };
     let mut needs_transfer = HANDOVER_FIELDS.iter().any(|field| !old[field].is_null());
+    let mut has_earlier_claim = !old["earlier_claims"].is_null();
     let others = old["other_claims"].as_array().into_iter().flatten();
     let current =
         Some((&old["phase"]["claim_open"], &old["payout"])).filter(|(claim, _)| !claim.is_null());
@@ -48,6 +48,7 @@ pub(super) fn convert_state(old: &Value) -> State {
             .ok()
             .filter(|claim| !claim.is_existing)
         else {
+            has_earlier_claim = true;
             needs_transfer |= !matches!(payout, "idle" | "offered");
             continue;
         };
@@ -59,10 +60,20 @@ pub(super) fn convert_state(old: &Value) -> State {
                 (known.payout, known.open_action_count) = (Payout::Unconfirmed, 1);
                 state.phase = Phase::Result(Operation::PayOffer);
             }
+            "sent" => known.payout = Payout::Sent,
+            "rejected" => known.payout = Payout::Rejected,
             _ => (known.payout, needs_transfer) = (Payout::Unconfirmed, true),
         }
         state.claims.push(known);
     }
+    // The flag outlasts the objection. One to this call's own payout has had its effect.
+    let has_objected = old["has_objected"] == true;
+    needs_transfer |= has_objected && (has_earlier_claim || state.claims.is_empty());
+    // Her earlier words are unknown, so they count against a deferred payout as any free speech does.
+    state.scope = match has_objected || needs_transfer {
+        true => Scope::Objection,
+        false => Scope::FreeSpeech,
+    };
     let newest_claim = state.iter_policy_claims().last();
     state.claim_index = newest_claim.map(|(index, _)| index);
     for topic in old["topics"].as_array().into_iter().flatten() {

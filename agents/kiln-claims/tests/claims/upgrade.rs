@@ -103,7 +103,7 @@ fn result_of_an_action_of_the_old_version_is_applied() {
 fn objection_in_progress_is_transferred() {
     for (field, value) in [
         ("proposed_cancellations", json!(["claim"])),
-        ("has_objected", json!(true)),
+        ("may_have_withdrawn", json!(true)),
         ("payout", json!("cancelling")),
     ] {
         let mut call = Conversation::new().open_claim();
@@ -114,6 +114,41 @@ fn objection_in_progress_is_transferred() {
             call.plan.ending() == Ending::Transfer && call.plan.consent.is_none(),
             "{field}"
         );
+        assert_eq!(call.plan.labels["objection"], "possible", "{field}");
+    }
+}
+
+#[test]
+fn earlier_objection_is_transferred_unless_it_can_only_concern_this_calls_claim() {
+    let new_call = || Conversation::new().open_claim();
+    let [own, existing] =
+        [false, true].map(|is_existing| build_open_phase(&new_call(), is_existing));
+    let earlier_claims = json!([[existing["claim_open"], "idle"]]);
+    for (mut state, expected) in [
+        (json!({ "phase": own }), Ending::Continue),
+        (json!({ "phase": own, "payout": "sent" }), Ending::Continue),
+        (
+            json!({ "phase": own, "payout": "rejected" }),
+            Ending::Continue,
+        ),
+        (
+            json!({ "phase": own, "payout": "unconfirmed" }),
+            Ending::Transfer,
+        ),
+        (
+            json!({ "phase": own, "earlier_claims": earlier_claims }),
+            Ending::Transfer,
+        ),
+        (json!({ "phase": existing }), Ending::Transfer),
+        (json!({ "phase": "awaiting_description" }), Ending::Transfer),
+    ] {
+        let mut call = new_call();
+        state["has_objected"] = true.into();
+        set_old_state(&mut call, state.clone(), "Is there anything else?");
+        call.say_turn("thank you");
+        assert_eq!(call.plan.ending(), expected, "{state}");
+        assert!(call.plan.consent.is_none(), "{state}");
+        assert_eq!(call.plan.labels["objection"], "possible", "{state}");
     }
 }
 
