@@ -208,6 +208,9 @@ impl Archive {
             if let Some(stored) = stored.filter(|stored| !stored.is_abandoned) {
                 callback.requested_unix_ms = stored.requested_unix_ms + 1;
                 replaced_id = Some(stored.compute_id());
+                // The earlier promise must stay queued if only the next write succeeds. A reader may
+                // delete this entry until then, so it is written again.
+                self.replace_document(QUEUE, &callback.compute_id().to_string(), Bytes::new())?;
             }
             self.replace_document(CALLBACKS, &name, encode_callback(&callback))?;
         }
@@ -262,14 +265,17 @@ impl Archive {
         Ok(true)
     }
 
-    /// Takes `callback` out of the queue. It stays listed.
+    /// Takes `callback` out of the queue, unless it has been renewed or deleted. It stays listed.
     pub fn abandon_callback(
         &self,
         mut callback: Callback,
         attempt_count: u32,
     ) -> Result<(), Error> {
-        (callback.is_abandoned, callback.attempt_count) = (true, attempt_count);
         let id = callback.compute_id();
+        if self.read_queued_callback(id)?.is_none() {
+            return Ok(());
+        }
+        (callback.is_abandoned, callback.attempt_count) = (true, attempt_count);
         self.replace_document(
             CALLBACKS,
             &build_name(id.number_hash),
@@ -461,6 +467,18 @@ mod tests {
                 .delete_attempt(attempt, AttemptState::Unanswered)
                 .unwrap();
             assert_eq!(archive.read_callback_queue(1).unwrap().attempts, [].into());
+        });
+    }
+
+    #[test]
+    fn callback_that_was_renewed_since_it_was_read_is_not_given_up() {
+        check_both_stores(|archive| {
+            let callback = build_callback("+441", 10);
+            archive.put_callback(callback.clone()).unwrap();
+            archive.put_callback(build_callback("+441", 20)).unwrap();
+            archive.abandon_callback(callback, 3).unwrap();
+            assert!(!archive.read_callback("+441").unwrap().unwrap().is_abandoned);
+            assert_eq!(list_queued_times(archive, 9), [11]);
         });
     }
 
