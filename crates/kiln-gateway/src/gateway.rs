@@ -463,9 +463,11 @@ impl Gateway {
     /// Returns how a new call would be refused, the limit on their rate aside.
     fn find_refusal(&self) -> Option<LegOutcome> {
         let client = &self.context.driver.client;
-        // If every live controller reports no room, asking one only adds delay.
-        if client.count_free_slots() <= self.capacity.count_held_slots()
-            && client.count_live_controllers() > 0
+        // If every live controller reports no room, asking one only adds delay. Without any, the call
+        // rings until one returns, unless it would then overtake those who wait.
+        let held_count = self.capacity.count_held_slots();
+        if client.count_free_slots() <= held_count
+            && (client.count_live_controllers() > 0 || held_count > 0)
         {
             return Some(LegOutcome::Refused);
         }
@@ -745,5 +747,23 @@ impl Gateway {
         } else {
             self.deadlines[index] = call.poll_timeout();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FailurePrompts;
+
+    #[test]
+    fn new_call_does_not_overtake_the_queue_in_an_outage_of_the_controllers() {
+        let prompts = FailurePrompts {
+            apology: Vec::new(),
+            filler: Arc::default(),
+        };
+        let gateway = Gateway::new(&Settings::default(), 0, prompts, [0; 32]);
+        assert_ne!(gateway.find_refusal(), Some(LegOutcome::Refused));
+        gateway.capacity.queue_slot_count.store(1, Relaxed);
+        assert_eq!(gateway.find_refusal(), Some(LegOutcome::Refused));
     }
 }

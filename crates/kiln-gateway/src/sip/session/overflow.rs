@@ -283,11 +283,14 @@ impl Session {
     async fn say_last_prompt(&mut self, prompt: Prompt) -> Result<(), HungUp> {
         let frame_count = self.server.overflow.get_audio(prompt).len() as u32;
         self.start_prompt(prompt).await;
-        // `PromptFinished` could be that of the previous prompt.
-        self.serve_to_completion(sleep(
-            kiln_protocol::FRAME_DURATION * frame_count + PROMPT_MARGIN,
-        ))
-        .await?;
+        // `PromptFinished` could be that of the previous prompt, and a pause of the gateway prolongs this one.
+        let mut missed = Vec::new();
+        let duration = kiln_protocol::FRAME_DURATION * frame_count;
+        self.serve_recording(sleep(duration), &mut missed).await?;
+        while !(missed.iter()).any(|event| matches!(event, Interruption::PromptFinished)) {
+            missed.push(self.serve_until(std::future::pending()).await?);
+        }
+        self.serve_to_completion(sleep(PROMPT_MARGIN)).await?;
         self.close_call(CloseReason::AgentHungUp).await;
         Ok(())
     }
