@@ -18,6 +18,7 @@ HOLD_IN_FLIGHT_FRAME_COUNT = 5
 PROTECTED_PAUSE_US = 4_000_000
 # Audio after a longer silence is a new start.
 MAX_FRAME_SPACING_US = 80_000
+GATEWAY_FILLER = ["Just", "a", "moment."]
 
 
 def list_cancellations(call: Call) -> list[tuple[Epoch, int]]:
@@ -119,6 +120,20 @@ def list_prompt_continuations(call: Call) -> Iterator[int]:
                 yield skipped_count
 
 
+def remove_gateway_fillers(prompts: list[PlayedFrame]) -> Iterator[PlayedFrame]:
+    """The prompt that a filler interrupts continues after it. A filler's stray frame remains."""
+    next_index = None
+    for frame in prompts:
+        word = frame.word
+        is_start = (word.text, word.frame_index) == (GATEWAY_FILLER[0], 0)
+        is_filler_word = GATEWAY_FILLER[word.word_index : word.word_index + 1] == [word.text]
+        if is_start or (is_filler_word and word.frame_index == next_index):
+            next_index = word.frame_index + 1
+        else:
+            next_index = None
+            yield frame
+
+
 def check_audio_order(call: Call, history: History) -> Iterator[str]:
     """Uses the indexes inside the samples, which no fence reads."""
     held_frames = set(list_held_frames(call, history))
@@ -127,7 +142,7 @@ def check_audio_order(call: Call, history: History) -> Iterator[str]:
     if epochs != sorted(epochs):
         yield "an older epoch played after a newer one"
     replies = [frame for frame in played if frame.word.kind == REPLY]
-    prompts = [frame for frame in played if frame.word.kind == PROMPT]
+    prompts = list(remove_gateway_fillers([frame for frame in played if frame.word.kind == PROMPT]))
     continuations = list(list_prompt_continuations(call))
     for previous_frame, frame in itertools.chain(*map(itertools.pairwise, (replies, prompts))):
         previous, word = previous_frame.word, frame.word

@@ -249,6 +249,14 @@ def play_cancelled_frame(history: History, call: Call) -> None:
     call.played.append(call.played[0]._replace(earliest_us=played_us, epoch=(1, 0)))
 
 
+@expect_violation("audio_disorder", "played after", CARRIERS)
+def skip_frame_of_gateway_filler(history: History, call: Call) -> None:
+    frame = call.played[find_played_index(call, PROMPT)]
+    for index in (0, 2):
+        word = frame.word._replace(text="Just", word_index=0, position=index, frame_index=index)
+        call.played.append(frame._replace(word=word))
+
+
 @expect_violation("audio_disorder", "played after")
 def skip_reply_frame(history: History, call: Call) -> None:
     del call.played[find_played_index(call, REPLY) - 1]
