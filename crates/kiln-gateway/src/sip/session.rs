@@ -64,6 +64,9 @@ pub(crate) struct SessionState {
     /// A transfer has timed out, and the REFERs below this CSeq may still report their outcomes.
     #[serde(default)]
     first_live_refer: u32,
+    /// The CSeq and the attempt of the latest REFERs to desks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    refer_attempts: Vec<(u32, u32)>,
     /// The carrier sends RTP during silence too.
     #[serde(default)]
     is_source_continuous: bool,
@@ -89,6 +92,7 @@ impl SessionState {
             timer: None,
             has_pending_refer: false,
             first_live_refer: 0,
+            refer_attempts: Vec::new(),
             is_source_continuous: false,
             sends_all_silence: false,
             confirmed_source: None,
@@ -156,8 +160,6 @@ struct Session {
     phase: Phase,
     /// The desk of `Phase::Transferring`.
     desk: Option<Box<crate::desk::Desk>>,
-    /// The CSeq and the attempt of each REFER to a desk that this session has sent.
-    refer_attempts: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -242,7 +244,6 @@ impl Session {
             pending_invite: None,
             phase: Phase::Active,
             desk: None,
-            refer_attempts: Vec::new(),
         }
     }
 

@@ -71,6 +71,7 @@ pub struct ControllerState {
     pub late_packets: Vec<kiln_protocol::record::LatePacket>,
     pub close_reason: Option<CloseReason>,
     pub transfer_failure_count: usize,
+    pub answered_attempt: Option<u32>,
     pub carrier_state: Bytes,
     /// The gateway to which the controller reports that it has no quorum.
     pub gateway_without_quorum: String,
@@ -109,6 +110,19 @@ impl ControllerState {
     pub fn release_call(&mut self) {
         self.send_control(Reply::Released(Released { is_closed: false }));
         self.paths.as_mut().unwrap().detach_routes(|_| true);
+    }
+
+    pub fn request_transfer(&mut self, attempt: u32) {
+        self.send_control(Reply::EndCall(EndCall {
+            reason: CloseReason::Transferred.into(),
+            transfer: Some(Box::new(kiln_protocol::ingest::Transfer {
+                attempt,
+                desk: "housing".to_owned(),
+                target: Some("sip:housing@localhost".to_owned()),
+                ring_timeout_s: Some(20),
+            })),
+            ..Default::default()
+        }));
     }
 
     pub fn request_end(&mut self, reason: CloseReason) {
@@ -346,6 +360,7 @@ impl ControllerState {
             }
             (Request::Resume(_), _) | (_, None) => return Err(RefusalReason::UnknownCall),
             (Request::Close(close), Some(paths)) => {
+                self.answered_attempt = close.answered_attempt;
                 let is_redirect =
                     close.may_be_redirect() && paths.is_redirect_possible(read_clock());
                 paths.end_source(

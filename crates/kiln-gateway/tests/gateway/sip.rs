@@ -966,6 +966,31 @@ fn adopter_waits_for_the_outcome_of_an_accepted_transfer() {
 }
 
 #[test]
+fn adopter_reports_the_attempt_whose_desk_answers_after_its_timeout() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+    cluster.lock_controller().request_transfer(3);
+    let refer = carrier.answer_request("REFER", "202 Accepted", "");
+    wait_for_saved_field(&cluster, r#""has_pending_refer":true"#);
+    let sequence = parse_sequence(&refer);
+    let headers = format!("Event: refer;id={sequence}\r\nSubscription-State: active;expires=0\r\n");
+    carrier.send_request("NOTIFY", &headers, "SIP/2.0 180 Ringing\r\n");
+    wait_for_saved_field(&cluster, r#""has_pending_refer":false"#);
+
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    assert!(carrier.receive_message().starts_with("ACK"));
+    cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.leg == 1));
+    carrier.send_request("NOTIFY", &headers, "SIP/2.0 200 OK\r\n");
+    carrier.answer_request("BYE", "200 OK", "");
+    cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::Transferred));
+    assert_eq!(cluster.lock_controller().answered_attempt, Some(3));
+}
+
+#[test]
 fn established_call_survives_a_reinvite_without_an_ack() {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();

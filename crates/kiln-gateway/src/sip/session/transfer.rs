@@ -21,6 +21,8 @@ const NOTIFY_TIMEOUT: Duration = Duration::from_secs(32);
 const RINGING_TIMEOUT: Duration = Duration::from_secs(180);
 /// The time that a carrier gets to report that a desk's `Expires` has passed.
 const REPORT_MARGIN: Duration = Duration::from_secs(3);
+/// Bounds the logged state of a call with many transfers.
+const MAX_REFER_ATTEMPT_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Transfer {
@@ -116,7 +118,9 @@ impl Session {
             build_header(CALL_ID_HEADER, call_id),
         ];
         let sequence = self.state.dialog.get_next_sequence();
-        (self.refer_attempts).extend(self.desk.as_ref().map(|desk| (sequence, desk.attempt)));
+        let attempts = &mut self.state.refer_attempts;
+        attempts.extend(self.desk.as_ref().map(|desk| (sequence, desk.attempt)));
+        attempts.drain(..attempts.len().saturating_sub(MAX_REFER_ATTEMPT_COUNT));
         self.send_request(Method::Refer, headers, Vec::new());
         Some(Transfer::new(reason))
     }
@@ -190,7 +194,7 @@ impl Session {
         if is_stale
             && outcome.is_ok()
             && let Some(&(_, attempt)) =
-                (self.refer_attempts.iter()).find(|refer| refer.0 == sequence)
+                (self.state.refer_attempts.iter()).find(|refer| refer.0 == sequence)
         {
             self.leg
                 .send_command(Command::RecordLateAnswer(attempt))
