@@ -173,6 +173,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the caller hears nothing for 6 s")]
+    fn known_issue_noise_after_a_turn_does_not_outlast_the_callers_timeout() {
+        let start_ms = list_step_times_ms(3, 1, |time_ms| matches!(time_ms, 0 | 3000..3200))[0];
+        assert!(start_ms < 6000, "the caller hears nothing for 6 s");
+    }
+
+    #[test]
+    #[should_panic(expected = "the call ends without the prompt")]
+    fn known_issue_caller_who_speaks_for_a_minute_hears_the_prompt() {
+        let times_ms = list_step_times_ms(3, 1, |time_ms| time_ms < 55_000);
+        assert!(times_ms.len() == 4, "the call ends without the prompt");
+    }
+
+    #[test]
     fn delay_of_the_audio_does_not_count_as_silence() {
         assert_eq!(list_step_times_ms(3, 2, |time_ms| time_ms == 0)[0], 8200);
     }

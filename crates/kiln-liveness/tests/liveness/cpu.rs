@@ -142,6 +142,21 @@ fn late_loop_with_few_calls_keeps_a_minimum_limit() {
 }
 
 #[test]
+#[should_panic(expected = "a starved node admits more calls")]
+fn known_issue_starved_node_admits_no_further_call() {
+    let call_count = offer_ramp(1, |call_count| {
+        let sample = LoopSample {
+            utilization: f64::min(call_count / 20.0, 1.0),
+            run_share: call_count.min(20.0) * CORES_PER_CALL,
+            pass_duration: Duration::from_millis(if call_count > 20.0 { 100 } else { 3 }),
+            ..Default::default()
+        };
+        (sample, None)
+    });
+    assert!(call_count < 40, "a starved node admits more calls");
+}
+
+#[test]
 fn pass_is_all_time_but_the_recorded_waits() {
     let mut meter = LoopMeter::new(Timestamp::ZERO);
     let samples = [(200, 190), (400, 170), (800, 400)].map(|(time_ms, wait_ms)| {
