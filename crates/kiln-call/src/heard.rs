@@ -11,6 +11,8 @@ use crate::commit::{StepId, count_words};
 
 /// Bounds the input of a step on a call that repeats fillers.
 const MAX_PROMPTS: usize = 16;
+/// Stands for a prompt that the client played by itself. None of its words counts as heard.
+const CLIENT_PROMPT_TEXT: &str = "Just a moment.";
 /// At 170 words a minute.
 const TYPICAL_WORD_FRAMES: u32 = 18;
 
@@ -188,16 +190,23 @@ struct PlayedPrompt {
     resume_word_index: Option<u32>,
 }
 
+fn count_started_replies(replies: &[Reply]) -> usize {
+    (replies.iter().rposition(|reply| !reply.segments.is_empty())).map_or(0, |index| index + 1)
+}
+
 impl PlayedPrompts {
+    fn push_prompt(&mut self, prompt: PlayedPrompt) {
+        if self.0.len() == MAX_PROMPTS {
+            self.0.remove(0);
+        }
+        self.0.push(prompt);
+    }
+
     pub fn apply_record(&mut self, record: &Record, replies: &[Reply]) {
         match &record.kind {
             Some(Kind::SegmentStarted(segment)) if segment.is_fixed_prompt => {
                 let mut words = Reply::new(StepId::default(), segment.text.clone());
                 words.add_segment(segment);
-                if self.0.len() == MAX_PROMPTS {
-                    self.0.remove(0);
-                }
-                let last_started = replies.iter().rposition(|reply| !reply.segments.is_empty());
                 let is_repetition = self.0.last().is_some_and(|PlayedPrompt { words, .. }| {
                     words.text == segment.text && words.requested_word_count < words.word_count
                 });
@@ -205,11 +214,21 @@ impl PlayedPrompts {
                     .word_frame_counts
                     .iter()
                     .take_while(|count| **count == 0);
-                self.0.push(PlayedPrompt {
+                self.push_prompt(PlayedPrompt {
                     resume_word_index: is_repetition.then(|| skipped_words.count() as u32),
                     words,
                     start: (segment.epoch, segment.first_frame_index),
-                    reply_count: last_started.map_or(0, |index| index + 1),
+                    reply_count: count_started_replies(replies),
+                });
+            }
+            // The client's prompt has no playout position, so it and all earlier ones precede any open turn.
+            Some(Kind::PlayoutInterrupted(_)) => {
+                (self.0.iter_mut()).for_each(|prompt| prompt.start = Default::default());
+                self.push_prompt(PlayedPrompt {
+                    resume_word_index: None,
+                    words: Reply::new(StepId::default(), CLIENT_PROMPT_TEXT.to_owned()),
+                    start: Default::default(),
+                    reply_count: count_started_replies(replies),
                 });
             }
             Some(Kind::EpochRaised(raised)) => {
@@ -288,5 +307,43 @@ impl PlayedPrompts {
             );
         }
         heard
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn turn_after_the_clients_prompt_answers_no_earlier_reply() {
+        let epoch = Epoch::new(1, 1);
+        let build_segment = |first_frame_index, is_fixed_prompt| SegmentStarted {
+            epoch,
+            first_frame_index,
+            is_fixed_prompt,
+            text: "Right?".to_owned(),
+            word_frame_counts: vec![10],
+            ..Default::default()
+        };
+        let mut replies = [Reply::new(StepId::default(), "Right?".to_owned())];
+        replies[0].add_segment(&build_segment(0, false));
+        let played = PlayoutPosition {
+            epoch,
+            frame_count: 10,
+        };
+        let mut prompts = PlayedPrompts::default();
+        // The controller's own prompt is logged, but an expired lease keeps it from playing.
+        for (kind, expected) in [
+            (Kind::SegmentStarted(build_segment(10, true)), 1),
+            (Kind::PlayoutInterrupted(Default::default()), 0),
+        ] {
+            let record = Record {
+                kind: Some(kind),
+                ..Default::default()
+            };
+            prompts.apply_record(&record, &replies);
+            let heard = prompts.merge_heard(&replies, played, played);
+            assert_eq!(heard[0].word_count_before_turn, expected);
+        }
     }
 }

@@ -34,6 +34,8 @@ pub(crate) struct Connection<Id> {
     pub last_received_at: Timestamp,
     /// See `Downlink::stamp_us`.
     pub stamp: Option<Timestamp>,
+    /// The latest `Downlink` answered an `Uplink`, but had no stamp.
+    pub omits_stamps: bool,
     /// See `Downlink::batch_interval_ms` and `Downlink::idle_interval_ms`; zero without them.
     pub batch_interval: Duration,
     pub idle_interval: Duration,
@@ -84,6 +86,7 @@ impl<Id> Connection<Id> {
             detached_calls: BTreeMap::new(),
             last_received_at: now,
             stamp: None,
+            omits_stamps: false,
             batch_interval: Duration::ZERO,
             idle_interval: Duration::ZERO,
             free_call_count: u32::MAX,

@@ -161,16 +161,14 @@ impl PlayoutQueue {
         *self.requested_rewind.insert(self.find_next_arrival())
     }
 
-    /// Records that other audio plays at `now`. Returns the request for a new epoch, if the live one has started.
-    pub(crate) fn interrupt_epoch(&mut self, now: Timestamp) -> Option<Rewind> {
-        (self.count_played_frames() > 0).then(|| {
-            self.fence.interrupted_at = Some(now);
-            self.discard_frames();
-            Rewind {
-                is_interrupted: Some(true),
-                ..self.find_next_arrival()
-            }
-        })
+    /// Records that other audio plays at `now`. Returns the report of that.
+    pub(crate) fn interrupt_epoch(&mut self, now: Timestamp) -> Rewind {
+        self.fence.interrupted_at = Some(now);
+        self.discard_frames();
+        Rewind {
+            is_interrupted: Some(true),
+            ..self.find_next_arrival()
+        }
     }
 
     /// Removes the next frame and counts it as played at `now`, if the fence allows that with the

@@ -301,6 +301,10 @@ impl Evidence {
             {
                 request.other_audio_frame.get_or_insert(frame);
             }
+            // After a takeover, this record can precede the marks of terms that had played before the prompt.
+            (Some(Kind::PlayoutInterrupted(_)), Some(request)) => {
+                request.other_audio_frame.get_or_insert(frame);
+            }
             (Some(Kind::SegmentStarted(segment)), Some(request))
                 if segment.turn.zip(segment.step) == Some(request.step_id) =>
             {

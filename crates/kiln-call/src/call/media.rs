@@ -71,9 +71,18 @@ impl Call {
 
     /// Handles the client's report that it played a prompt of its own after `frame_count` frames of `epoch`.
     pub fn handle_interruption(&mut self, epoch: Epoch, frame_count: u32, context: &mut Context) {
-        if epoch == self.requester.epoch && self.client == Client::Streaming {
-            self.resume_playout(PlayoutPosition { epoch, frame_count }, false, context);
+        if self.phase.is_line_closed() {
+            return;
         }
+        self.append_record(Kind::PlayoutInterrupted(Default::default()), context);
+        if epoch == self.requester.epoch && self.client == Client::Streaming {
+            match frame_count {
+                0 => self.handle_rewind(epoch, 0, context),
+                _ => self.resume_playout(PlayoutPosition { epoch, frame_count }, false, context),
+            }
+        }
+        // An attempt's input may have changed.
+        self.wakeup.wake_at_frame(0);
     }
 
     /// Returns whether a change of gateway now would fall in no utterance, and in a payout only if

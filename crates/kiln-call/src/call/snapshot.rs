@@ -70,6 +70,7 @@ fn get_retention(record: &Record) -> Retention {
         | Kind::SegmentStarted(_)
         | Kind::SegmentTimed(_)
         | Kind::GapDetected(_)
+        | Kind::PlayoutInterrupted(_)
         | Kind::ActionFinished(_)
         | Kind::LeaseRenewed(_)
         | Kind::LatePacket(_) => Retention::Last([false; 4]),

@@ -34,6 +34,8 @@ impl<Id: Copy + Eq> Client<Id> {
         self.record_controller_status(now, connection_index, downlink);
 
         self.connections[connection_index].stamp = downlink.stamp_us.map(Timestamp::from_micros);
+        self.connections[connection_index].omits_stamps =
+            downlink.echoed_clock_us.is_some() && downlink.stamp_us.is_none();
 
         // Controls that end a call or a stream follow the batch's acknowledgements and audio.
         let is_ending = |control: &&ControllerControl| match control.kind {

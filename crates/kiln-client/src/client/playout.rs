@@ -26,16 +26,18 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
-    /// Call it before playing a prompt of your own. The agent then restarts the word that it was in.
+    /// Call it before playing a prompt of your own. The agent then restarts the word that it was in,
+    /// and the caller's answer to your prompt approves nothing.
     pub fn interrupt_playout(&mut self, now: Timestamp, handle: CallHandle) {
-        // A resume raises the epoch anyway.
-        if let Some(call) = self.calls.get_mut(handle.index())
-            && let State::Attached(route) = call.state
-            && let Some(rewind) = call.playout.interrupt_epoch(now)
-        {
-            self.connections[route.connection_index]
-                .push_control(route.stream, client_control::Kind::Rewind(rewind));
+        if let Some(call) = self.calls.get_mut(handle.index()) {
+            let rewind = call.playout.interrupt_epoch(now);
+            self.send_control(now, handle, client_control::Kind::Rewind(rewind));
         }
+    }
+
+    /// Returns whether every controller logs [`Self::interrupt_playout`]. Those of release 0.2.0 do not.
+    pub fn are_interruptions_logged(&self) -> bool {
+        (self.connections.iter()).all(|(_, connection)| !connection.omits_stamps)
     }
 
     /// Plays the call's next frame no earlier than `time`, and the following ones 20 ms apart.

@@ -24,6 +24,17 @@ fn closed_connection_spreads_its_calls_over_the_other_controllers() {
 }
 
 #[test]
+fn interruption_that_a_controller_has_not_acknowledged_reaches_its_successor() {
+    let mut harness = Harness::new(2, 10);
+    let calls = harness.open_calls(1);
+    harness.controllers[0].is_silent = true;
+    harness.client.interrupt_playout(harness.now, calls[0]);
+    harness.send_audio(&calls, 40);
+    let rewinds = &harness.controllers[1].rewinds;
+    assert!(matches!(rewinds[..], [rewind] if rewind.is_interrupted()));
+}
+
+#[test]
 fn silent_zone_costs_one_timeout_and_no_frame() {
     let mut harness = Harness::new(6, 1000);
     let calls = harness.open_calls(1000);

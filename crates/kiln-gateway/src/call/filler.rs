@@ -51,6 +51,7 @@ impl Call {
         let has_lease = context.driver.client.has_lease(now, self.handle);
         if (self.filler_timer).poll_due(now, has_lease, self.caller_silence)
             && !self.is_filler_held(now, context)
+            && context.driver.client.are_interruptions_logged()
         {
             context.metrics.filler_count += 1;
             context.driver.client.interrupt_playout(now, self.handle);
