@@ -10,7 +10,7 @@ UNPUBLISH_TIMEOUT_US = 7_000_000
 REFUSAL_CAUSES: dict[Refusal, str] = {
     "wrong_key": "certificate",
     "other_cluster": "cluster",
-    "other_settings": "action_deferral_ms",
+    "other_settings": "`controller`",
     "duplicate_name": "name",
 }
 
