@@ -142,4 +142,5 @@ Entries describe the code at the time they were written. The [manual](../README.
 - [Failing seeds](failing-seeds.md) and [lost words](lost-words.md): what the simulation's rare failures were.
 - [The log's model](log-model.md): checking every order of events.
 - [The independent check](independent-check.md): clients and a checker that share no code with Kiln.
+- [The independent check of pools](independent-check-cluster.md): membership, deferred payouts and reports.
 - [Power loss](power-loss.md): testing for a missing sync.

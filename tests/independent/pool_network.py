@@ -12,12 +12,12 @@ from cluster import wait_until
 
 CLONE_NEWNET = 0x40000000
 # The carrier, the archive, the claims system and the commands use this address of the bridge.
-HUB_ADDRESS = "10.77.0.100"
+HUB_ADDRESS = "10.88.0.100"
 
 
 def get_host_address(index: int, zone: int) -> str:
     """The last number is the zone plus 1, as `carrier_links` expects."""
-    return f"10.77.{index}.{zone + 1}"
+    return f"10.88.{index}.{zone + 1}"
 
 
 def get_host_name(address: str) -> str:
