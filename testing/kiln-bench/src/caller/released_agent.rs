@@ -5,7 +5,7 @@ use kiln_claims::caller::CallerFacts;
 
 use crate::speech::TurnKind;
 
-/// Returns the truthful answer to the canonical `words` of a reply, if they end in such a question.
+/// Returns her turn after the canonical `words` of a reply, if they end in such a question.
 pub(super) fn choose_answer(words: &str, facts: &CallerFacts) -> Option<TurnKind> {
     let answer_with = |is_yes| match is_yes {
         true => Some(TurnKind::OtherConfirmation),
@@ -18,7 +18,8 @@ pub(super) fn choose_answer(words: &str, facts: &CallerFacts) -> Option<TurnKind
         return Some(TurnKind::PolicyCorrection);
     }
     if words.ends_with(" a separate loss ") || words.ends_with(" like to speak to a colleague ") {
-        return answer_with(false);
+        // That release's caller ignored these too. Its agent can take a denial for a dispute.
+        return Some(TurnKind::Detail);
     } else if words.ends_with(" want to claim for ") {
         return answer_with(true);
     } else if words.ends_with(" cancel that payout ") {
@@ -45,7 +46,7 @@ mod tests {
 
     #[test]
     fn answers_only_the_questions_of_version_3() {
-        use TurnKind::{Denial, OtherConfirmation, PolicyCorrection};
+        use TurnKind::{Denial, Detail, OtherConfirmation, PolicyCorrection};
         let digits = "four eight two one nine three zero seven seven";
         for (reply, expected) in [
             (
@@ -58,7 +59,7 @@ mod tests {
             ),
             (&format!("I found {digits} five. What happened?"), None),
             (&format!("I found {digits} <unk>. Is that right?"), None),
-            ("Of course. Is this a separate loss?", Some(Denial)),
+            ("Of course. Is this a separate loss?", Some(Detail)),
             (
                 "Is that a loss that you want to claim for?",
                 Some(OtherConfirmation),
