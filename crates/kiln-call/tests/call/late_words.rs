@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use kiln_models::script::{CallerWordFrame, ScriptEncoder, ScriptFrame, WordText};
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::record::{CloseReason, LateFrames, LegStarted, record::Kind};
+use kiln_protocol::record::{CloseReason, LateFrames, LatePacket, LegStarted, record::Kind};
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::host::Delivery;
 use crate::session::{Session, assert_contains, is_final_transcript};
 
-/// Logs the frames at `positions` of an 18-frame word as late, before log index `position`.
-fn append_late_word(session: &mut Session, position: u32, positions: std::ops::Range<u8>) {
+/// Builds the frames at `positions` of an 18-frame word.
+fn build_word_frames(positions: std::ops::Range<u8>) -> Vec<CallerFrame> {
     let mut encoder = ScriptEncoder::new(1);
     let frames = positions.map(|position| CallerFrame {
         sequence: position.into(),
@@ -24,12 +24,17 @@ fn append_late_word(session: &mut Session, position: u32, positions: std::ops::R
         })),
         ..CallerFrame::new_zeroed()
     });
+    frames.collect()
+}
+
+/// Logs those frames as late, before log index `position`.
+fn append_late_word(session: &mut Session, position: u32, positions: std::ops::Range<u8>) {
     session
         .host
         .append_media_record(Kind::LateFrames(LateFrames {
             source: 0,
             position,
-            frames: frames.collect::<Vec<_>>().as_bytes().to_vec().into(),
+            frames: build_word_frames(positions).as_bytes().to_vec().into(),
         }));
 }
 
@@ -266,4 +271,25 @@ fn word_whose_end_arrives_after_the_line_has_closed_is_transcribed() {
     assert!(session.iter_records().any(|kind| {
         matches!(kind, Kind::LateTranscript(late) if late.words[0].text == "ceiling")
     }));
+}
+
+#[test]
+#[should_panic(expected = "the late packets have no transcript")]
+fn known_issue_word_in_late_packets_is_transcribed() {
+    let mut session = Session::start_with_open_claim();
+    let first_sequence = session.host.call.get_frame_count();
+    session.send_frames(ScriptFrame::Silence, CallerFrame::LOST, 360);
+    for frame in build_word_frames(0..18) {
+        (session.host).append_media_record(Kind::LatePacket(LatePacket {
+            source: 0,
+            sequence: first_sequence + frame.sequence,
+            audio: frame.audio.to_vec().into(),
+        }));
+    }
+    session.send_silence(2_000);
+    let mut records = session.host.records.iter();
+    assert!(
+        records.any(|(_, record)| matches!(record.kind, Some(Kind::LateTranscript(_)))),
+        "the late packets have no transcript"
+    );
 }

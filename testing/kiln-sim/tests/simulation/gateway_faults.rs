@@ -376,10 +376,14 @@ fn build_hang_up_scenario() -> Scenario {
 fn audio_that_the_network_holds_at_the_agents_hang_up_is_logged() {
     let mut scenario = build_hang_up_scenario();
     let close_time = find_hang_up_time(&run_without_failures(&scenario));
+    // The stall ends as it releases its packets, so that no newer one overtakes them.
+    let end_time = Duration::from_secs((close_time.as_secs() + 1).next_multiple_of(2));
     for lead_ms in [50, 150, 300] {
+        let delay = close_time - Duration::from_millis(lead_ms);
         scenario.faults = vec![Fault {
-            delay: close_time - Duration::from_millis(lead_ms),
-            ..build_fault(Action::StallCarrier, &[0, 1, 2], 0, 4)
+            delay,
+            duration: end_time - delay,
+            ..build_fault(Action::StallCarrier, &[0, 1, 2], 0, 0)
         }];
         let outcome = run_without_failures(&scenario);
         assert_eq!(get_count(&outcome, "excused.FramesAfterClose"), 0);
