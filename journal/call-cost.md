@@ -101,4 +101,4 @@ It was not enough. Other machines gave these runs, of which the first two were s
 
 Every failure had a noisy host and every success a quiet one, so the disk and the stolen time are not told apart, and 40,000 calls on a quiet host are untested.
 In the failures, the journals grew from 6 GB to 10-24 GB. With the most growth, the disk wrote only 0.5-0.7 GB/s at 100% busy, and calls were ended by the thousand.
-The `words_lost` are not traced. Storing fewer than three copies of the caller's audio is the only large saving of bytes left.
+The benchmark's own deletion of audio [can cause such `words_lost`](bugs/words-lost-at-full-size.md). Storing fewer than three copies of the caller's audio is the only large saving of bytes left.

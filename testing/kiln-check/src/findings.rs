@@ -255,7 +255,7 @@ pub enum Exemption {
     /// effect.
     WordsInLateTranscripts,
     /// It is in a late transcript, and the call ended before the caller answered a later reply, heard "anything
-    /// else?" or the agent hung up.
+    /// else?" or the agent decided to hang up with the word's audio in the log.
     LateWordsAtCallEnd,
     /// The key reached no gateway, or one that may lose frames, and a copy without keys, such as Twilio's
     /// second stream, fed the log.

@@ -15,30 +15,22 @@ use super::options::RunOptions;
 use crate::report::Measurements;
 use crate::schedule::Schedule;
 use crate::target::{SETTLE_TIMEOUT, open_log_reader, read_ledger};
-use crate::workload::Workload;
 
-/// A takeover reads the open utterance from the archive if its replica has restarted, so a run with
-/// faults keeps each pack this long.
-const FAULT_DELETION_AGE: Duration = Duration::from_secs(45);
+/// A takeover reads the open utterance from the archive if its replica has restarted or fallen behind,
+/// which overload causes without any fault. So each pack is kept this long.
+const DELETION_AGE: Duration = Duration::from_secs(45);
 /// How long shard 0 waits for the other shards, to delete the remaining audio.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(super) fn build_scan_settings(options: &RunOptions, workload: &Workload) -> ScanSettings {
-    let has_faults =
-        options.rolling_restart || !options.fault_windows.is_empty() || !workload.faults.is_empty();
-    let deletion_age = if has_faults {
-        FAULT_DELETION_AGE
-    } else {
-        Duration::ZERO
-    };
+pub(super) fn build_scan_settings(options: &RunOptions) -> ScanSettings {
     ScanSettings {
         start_unix_ms: options
             .start_at
             .map_or_else(read_unix_ms, |seconds| u64::from(seconds) * 1000),
         shard_index: options.get_shard().index,
         shard_count: options.get_shard().count,
-        deletion_age: (options.cluster.is_none() || options.delete_audio).then_some(deletion_age),
+        deletion_age: (options.cluster.is_none() || options.delete_audio).then_some(DELETION_AGE),
     }
 }
 

@@ -218,7 +218,7 @@ impl<'a> Run<'a> {
     ) -> Result<Measurements> {
         let checker = ClusterChecker::start(
             open_log_reader(self.cluster)?,
-            build_scan_settings(self.options, self.workload),
+            build_scan_settings(self.options),
         );
         let is_remote = |gateway: &GatewayAddress| !gateway.address.ip().is_loopback();
         if self.workload.carrier_network.is_some() || self.all_gateways.iter().any(is_remote) {
