@@ -14,6 +14,7 @@ Entries describe the code at the time they were written. The [manual](../README.
 - [Density](density.md): the same with recorded agent audio and continuous RTP.
 - [Many machines](many-machines.md): the first runs of 40,000 calls on separate machines.
 - [Full size](full-size.md): where the time goes at 40,000 calls.
+- [The catastrophe](catastrophe.md): growth, a surge and three faults in one run, and what it showed.
 - [Network latency](network-latency.md): the latency goal with real round trips.
 - [Earlier results](earlier-results.md): figures of builds that have been replaced.
 
