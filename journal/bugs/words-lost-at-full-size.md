@@ -51,3 +51,18 @@ The simulator played a zone's loss with 90 SIP calls, pauses of each node for 10
 | The same 100 seeds again | False: a new leg's first audio had no faster packet before it | A later one dates it |
 
 Continued audio, and the caller's packets, are still dated only to within 60 ms.
+
+## The catastrophe after these changes
+
+At `9e1fcc33` it had no `frames_lost` and no `words_lost`, but 104 `talk_overs`. Of the 132 with a trace on all generators, 7 fell in the zone's loss.
+The gateway read the caller's first frame of speech 160 ms after it was sent at the median, and 440 ms at the 90th percentile.
+
+| At the start, the gateway had read | Count |
+|---|---|
+| Under 120 ms of her speech, and was still reading older frames | 110 |
+| Under 120 ms, and nothing in the last 120 ms | 6 |
+| 120 ms or more | 15 |
+| The start was in a protected pause | 1 |
+
+The log has read times and no arrival times, so a delay in the host's network and a gateway that lags on its packet ring look alike. The kernel's timestamp in each frame would tell them apart.
+Holding starts while the input lags was not tried, because a lasting delay would then be dead air.
