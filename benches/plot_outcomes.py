@@ -51,7 +51,7 @@ def main() -> None:
         label = f"{fault['action']} {'zone' if fault['role'] == 'all' else fault['role']}"
         load_axes.text((start + end) / 2, 0, label, rotation=90, ha="center", va="bottom", size=8)
     for axes in [latency_axes, outcome_axes]:
-        axes.legend(loc="upper left", ncols=3)
+        axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=len(OUTCOMES), frameon=False)
     figure.savefig(arguments.plot, metadata={"Date": None})
 
 
