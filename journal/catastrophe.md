@@ -60,8 +60,8 @@ run_cluster.py run ... --calls 40000 --gateways-per-zone 40 24 24 --grow 5 220 -
 
 | Stage | From, s | p90 in each 10 s, ms | What happened |
 |---|---|---|---|
-| Growth | 0 | 635 at first, 713 at 280 s | 0.42% of attempts were refused at first, and queued. The fullest gateway had 1.09-1.14 times its zone's mean |
-| Surge | 320 | 737-743 | About 200 callbacks were stored each second, and the load stayed at the rating |
+| Growth | 0 | 635-768 | 0.42% of attempts were refused at first, and queued. The fullest gateway had 1.09-1.14 times its zone's mean |
+| Surge | 320 | 730-781 | About 200 callbacks were stored each second, and the load stayed at the rating |
 | Silent zone | 400 | 2,288, 1,078, 1,099 | **No call was dropped.** A new leg took 0.74 s at p50 and 3.0 s at p99, and dead air 1.2 and 4.2 s. The fullest survivor had 1.13 times the mean |
 | Its return | 425 | 788-820 | 48 gateways kept nearly all calls, and 9-12% of replies stuttered |
 | Claims system slow, then down | 480 | 742-778 | No call was dropped or shed |
@@ -101,7 +101,7 @@ A callback rang after 225 s at p50 and 289 s at p99. One in a hundred overtook a
 | Seconds from the zone's loss until | Half | 90% | All | The last |
 |---|---|---|---|---|
 | A surviving gateway has its calls | 1.5 | 1.5 | 2 | Its host was 66% busy |
-| A surviving controller has its calls | 21 | 21.5 | 22 | It took 1,192 calls, against a median of 780. One of the 20 survivors was not ready |
+| A surviving controller has its calls | 21 | 21.5 | 22 | It took 1,192 calls, against a median of 780. A survivor whose host lost 30% of its CPU kept losing its readiness, so its calls moved again |
 
 **Answer.** The gateways fill evenly, the callbacks hold, and the zone's loss drops nobody. What misses:
 
