@@ -8,6 +8,7 @@ use super::state::{Confirmation, KnownClaim, Notice, Phase, Request};
 use super::{Step, build_action};
 use crate::api::{ClaimQuery, Operation, Report};
 use crate::language::Text;
+use crate::language::loss::TURN_SEPARATOR;
 
 /// Precedes the description in a report that replaces a claim.
 const UNOPENED_CLAIM_MARKER: &str = "[no claim was opened: the call ended during its confirmation]";
@@ -127,8 +128,22 @@ impl Step<'_> {
     /// A report has no consequence before a handler has read it, so it needs no confirmation.
     fn file_report(&mut self, description: String) {
         append_text(&mut self.state.submitted_description, &description);
-        self.output.actions.push(self.build_report(description));
+        if !self.is_reported(&description) {
+            let policy_number = self.state.policy_number.clone();
+            let losses = self.state.reported_losses.entry(policy_number).or_default();
+            append_text(losses, &description);
+            self.output.actions.push(self.build_report(description));
+        }
         self.add_notice(Notice::Text(Text::ReportFiled));
+    }
+
+    /// A reported loss is confirmed as a claim once the claims system answers, and that claim can fail too.
+    fn is_reported(&self, description: &str) -> bool {
+        let losses = self.state.reported_losses.get(&self.state.policy_number);
+        losses.is_some_and(|losses| {
+            (description.split(TURN_SEPARATOR))
+                .all(|turn| losses.split(TURN_SEPARATOR).any(|loss| loss == turn))
+        })
     }
 
     fn build_report(&self, description: String) -> Action {
@@ -155,7 +170,8 @@ impl Step<'_> {
             .find_map(|request| match request {
                 Request::Claim(loss) => Some(loss),
                 _ => None,
-            })?;
+            })
+            .filter(|loss| !self.is_reported(loss))?;
         let mut description = UNOPENED_CLAIM_MARKER.to_owned();
         append_text(&mut description, loss);
         Some(self.build_report(description))

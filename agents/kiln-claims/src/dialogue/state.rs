@@ -1,5 +1,6 @@
 //! What the agent remembers about a call. It is sent with every attempt, so defaults are omitted.
 
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,9 @@ pub struct State {
     /// The description of the claim that is being opened, or of the reports so far.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) submitted_description: String,
+    /// The descriptions that have been filed as reports, by policy number.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) reported_losses: BTreeMap<String, String>,
     /// The statements since the caller's last turn, which she may not have heard.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) notices: Vec<Notice>,

@@ -72,6 +72,17 @@ fn request_after_the_recovery_confirms_the_reported_loss_and_reaches_the_offer()
 }
 
 #[test]
+fn reported_loss_is_not_reported_again_if_its_claim_is_not_opened() {
+    let mut call = start_unchecked_call(ActionStatus::Rejected)
+        .play_turns(&["my kitchen flooded", "i would like the payout"]);
+    call.assert_reply_contains("new claim for your own loss");
+    assert!((call.plan.closing_actions.iter()).all(|action| action.tool != "file_report"));
+    call.say_turn("yes");
+    fail_action(&mut call, ActionStatus::Delayed);
+    assert_eq!(call.count_facts("report"), 1);
+}
+
+#[test]
 fn claim_without_an_outcome_is_reported_and_the_call_continues() {
     for status in FAILURES {
         let mut call = Conversation::new().play_turns(&[POLICY_WORDS, "my kitchen flooded"]);
