@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_agent::Toolbox;
-use kiln_cluster::{ClusterConfig, NodeKind, Port};
+use kiln_cluster::{ClusterConfig, Host, HostState, NodeKind, Port};
 use kiln_net::{BlockingConnection, ClusterAccess};
 use kiln_protocol::dialogue::AgentId;
 use kiln_protocol::node::Service;
@@ -39,13 +39,16 @@ impl ClusterTools {
         }
     }
 
+    /// Hosts that are up come first, because each silent controller delays every request by [`STATUS_TIMEOUT`].
     fn list_controller_addresses(&self) -> Vec<String> {
         let refreshed = self.config.to_refreshed();
         let topology = &refreshed.as_ref().unwrap_or(&self.config).topology;
         let controllers = topology.iter_selected_nodes(|kind| kind == NodeKind::Controller);
-        controllers
-            .map(|node| node.get_address(Port::Main))
-            .collect()
+        let mut controllers = Vec::from_iter(controllers);
+        controllers.sort_by_cached_key(|node| {
+            topology.find_host(&node.host).and_then(Host::get_state) != Some(HostState::Up)
+        });
+        Vec::from_iter(controllers.iter().map(|node| node.get_address(Port::Main)))
     }
 
     fn connect_to_controller(&self, address: &str, agent: &AgentId) -> Option<BlockingConnection> {
@@ -103,5 +106,31 @@ impl ToolRunner for Toolbox {
                 idempotency_key: input.idempotency_key,
             }))
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_cluster::HostRecord;
+
+    use super::*;
+
+    #[test]
+    fn controller_of_a_host_that_is_down_is_tried_last() {
+        let mut config = ClusterConfig::default();
+        for (index, state) in [(1, HostState::Down), (2, HostState::Up)] {
+            let record = HostRecord {
+                name: format!("h{index}"),
+                address: format!("127.0.0.{index}"),
+                state: state.into(),
+                first_port: 7000,
+                controller_count: 1,
+                ..Default::default()
+            };
+            config.topology.hosts.push(record.to_host());
+        }
+        let tools = ClusterTools::new(&config, ClusterAccess::default());
+        let expected = ["127.0.0.2:7000", "127.0.0.1:7000"];
+        assert_eq!(tools.list_controller_addresses(), expected);
     }
 }
