@@ -32,7 +32,8 @@ pub(crate) fn find_notice_time(timeline: &Timeline) -> Option<Duration> {
     for (time, event) in timeline {
         match event {
             CallEvent::Disconnected(cause) if cause == SHED_CAUSE => return Some(*time),
-            CallEvent::AgentSpoke { text, reply, .. } => {
+            // A run without a whole word may be of any prompt.
+            CallEvent::AgentSpoke { text, reply, .. } if !text.is_empty() => {
                 let words = text.split_whitespace().filter(|word| *word != UNKNOWN_WORD);
                 let is_notice_word = |word| NOTICE_TEXT.split(' ').any(|other| other == word);
                 (start_time, word_count) =
@@ -170,6 +171,12 @@ mod tests {
             let (timeline, schedule) = build_timeline(&events, 114);
             assert_eq!(is_shed(&timeline, &schedule), expected);
         }
+    }
+
+    #[test]
+    fn fragment_of_a_prompt_does_not_start_the_notice() {
+        let (timeline, _) = build_timeline(&[(101, build_prompt(""))], 110);
+        assert_eq!(find_notice_time(&timeline), Some(Duration::from_secs(110)));
     }
 
     #[test]

@@ -60,6 +60,26 @@ fn newest_callers_are_told_and_lose_no_frame() {
 }
 
 #[test]
+fn caller_who_is_shed_for_tts_is_told_at_the_end_of_her_turn() {
+    for protocol in [Protocol::Sip, Protocol::Twilio] {
+        // This seed selects the resource.
+        let mut scenario = Scenario::new(2, Duration::from_secs(40));
+        (scenario.protocol, scenario.call_count) = (protocol, 24);
+        scenario.faults = vec![build_fault(Action::Shortage, 14_000, 100)];
+        // A noise restarts the gateway's own wait of 4.1 s, which then outlasts these callers' timeout.
+        for trunk in scenario.workload.trunks.values_mut() {
+            trunk.noise_bursts_per_min = 4.0;
+        }
+        for caller in scenario.workload.caller_types.values_mut() {
+            caller.silence_timeout_ms = 6000.0;
+        }
+        let outcome = run_scenario(&scenario);
+        assert_eq!(outcome.failures, [], "{protocol:?}");
+        assert!(list_logged_sheddings(&outcome).len() >= 15, "{protocol:?}");
+    }
+}
+
+#[test]
 fn call_in_a_consent_exchange_is_spared_until_its_payout() {
     let shortage = Fault {
         trigger: Trigger::PayoutRequested,

@@ -154,6 +154,24 @@ fn answer_to_a_filler_or_an_echo_of_the_question_does_not_approve() {
 }
 
 #[test]
+fn answer_to_the_clients_own_prompt_does_not_approve() {
+    for has_takeover in [false, true] {
+        let mut session = start_after_request();
+        session.send_silence(2_000);
+        let host = &mut session.host;
+        let played = host.played_frames.last().unwrap().position;
+        if has_takeover {
+            host.take_over(true, false);
+        }
+        (host.call).handle_interruption(played.epoch, played.frame_count, &mut host.context);
+        session.send_silence(1_000);
+        session.say_sentence("okay");
+        session.wait_for_words(REQUEST);
+        assert_eq!(session.settle_call(), [Withdrawn]);
+    }
+}
+
+#[test]
 fn partial_approval_that_the_final_negates_is_a_refusal() {
     for delay_ms in (0..1_500).step_by(100) {
         let mut session = start_after_request();
