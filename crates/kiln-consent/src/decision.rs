@@ -329,12 +329,16 @@ pub fn can_omit_terms(evidence: &Evidence) -> bool {
         });
     let has_ignored_key = request.invites_key
         && (evidence.turns.first()).is_some_and(|answer| answer.keys.is_empty());
+    // The call logs the losses that precede its first request only after it.
+    let first_frame = (request.earlier_terms_end_frame).map_or(request.start_frame, |_| 0);
     has_approved_terms
         && !request.is_deferral
         && !has_ignored_key
         && (evidence.may_lack_announcement || exceeds_loss_limit(losses, MAX_LOST_FRAMES))
-        && !(evidence.missing.iter())
-            .any(|(cause, _)| matches!(cause, MissingCause::Platform | MissingCause::Playout))
+        && !(evidence.missing.iter()).any(|(cause, frames)| {
+            matches!(cause, MissingCause::Platform | MissingCause::Playout)
+                && frames.end >= first_frame
+        })
 }
 
 /// Returns whether `losses`, which may overlap, cover over `max_frame_count` frames of any second.

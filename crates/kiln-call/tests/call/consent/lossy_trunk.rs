@@ -170,3 +170,19 @@ fn repeated_hash_does_not_outweigh_a_loss_after_the_amount() {
     session.send_frame(Silence, 0, b'#');
     assert_eq!(session.settle_call(), [Parked]);
 }
+
+#[test]
+fn reported_loss_before_the_request_does_not_repeat_approved_terms() {
+    let mut session = start_carrier_call(PlayoutEvidence::Reports);
+    session.send_frame(Silence, REPORTED_LOSS, 0);
+    start_reports(&mut session);
+    for _ in 0..16 {
+        session.take_turn("the floor is ruined");
+    }
+    assert_eq!(session.take_turn("payout"), REQUEST);
+    session.say_sentence("yes");
+    session.wait_for_words(ANNOUNCEMENT);
+    session.before_frame = Box::new(|_| 0);
+    session.send_frames(Silence, CallerFrame::LOST, 80);
+    assert_eq!(session.listen_to_reply(), SHORT_REQUEST);
+}
