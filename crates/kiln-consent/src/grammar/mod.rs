@@ -38,6 +38,7 @@ pub struct GrammarError {
 pub struct Grammar {
     approval: Option<Arc<Pattern>>,
     amount: Option<Arc<Pattern>>,
+    unit: Option<Arc<Pattern>>,
     refusal: Option<Arc<Pattern>>,
     courtesy: Option<Arc<Pattern>>,
     interjection: Option<Arc<Pattern>>,
@@ -77,6 +78,7 @@ impl Grammar {
         Ok(Self {
             approval: rules.remove("approval"),
             amount: rules.remove("amount"),
+            unit: rules.remove("unit"),
             refusal: rules.remove("refusal"),
             courtesy: rules.remove("courtesy"),
             interjection: rules.remove("interjection"),
@@ -94,6 +96,16 @@ impl Grammar {
     /// Also returns whether `answer` has it.
     pub(crate) fn classify_with_amount(&self, answer: &str, amount: &str) -> (PhraseClass, bool) {
         self.classify_answer(answer, amount, true)
+    }
+
+    /// Returns whether `terms` name a unit, and `words` name one that `terms` lack.
+    fn has_other_unit(&self, words: &[String], terms: &[String]) -> bool {
+        let is_unit = |word: &String| {
+            (self.unit.as_ref())
+                .is_some_and(|unit| unit.is_match(&Input::new([word.as_str()].into_iter())))
+        };
+        terms.iter().any(is_unit)
+            && (words.iter()).any(|word| is_unit(word) && !terms.contains(word))
     }
 
     fn classify_answer(&self, answer: &str, terms: &str, asks_amount: bool) -> (PhraseClass, bool) {
@@ -149,6 +161,7 @@ impl Grammar {
             PhraseClass::Refusal
         } else if boundaries & end == 0
             || is_truncated
+            || self.has_other_unit(&words, &terms)
             || answer.contains(['?', '¿', '？', '؟'])
             || find_ends(&self.other, end - 1) != 0
         {

@@ -37,7 +37,7 @@ fn whole_answers_get_their_class() {
     );
     assert_class(
         "thank you|no problem|no rush|no worries|cheers bye|goodbye|oh thanks|right|uh-huh|thanks for your help|\
-         good bye|okay thanks bye|okay i see|yes i'll stay on the line",
+         good bye|okay thanks bye|yes i'll stay on the line",
         PhraseClass::Courtesy,
     );
     assert_class(
@@ -125,7 +125,8 @@ fn possible_sarcasm_neither_approves_nor_withdraws() {
         PhraseClass::Other,
     );
     assert_class(
-        "yeah right thanks|mm-mm|uh-uh thanks|uh oh|ah ah ah|oh oh oh|well|oh|hmm|please|please please|um oh|yes mm mm",
+        "yeah right thanks|mm-mm|uh-uh thanks|uh oh|ah ah ah|oh oh oh|well|oh|hmm|please|please please|um oh|yes mm mm|\
+         okay well|hmm right|oh i see|i'll wait|i accept 2400 euros",
         PhraseClass::Other,
     );
 }
