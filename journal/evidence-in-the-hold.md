@@ -18,6 +18,17 @@ Seven faults could give a wrong payout, a wrong value or an interruption. Most t
 
 An earlier fix listed "oh oh" and "ah well" as objections, and missed the single "oh". That list is deleted.
 
+A fourth blind set and probes by another model then found faults in these rules and older ones:
+
+| Fault | Rule now |
+|---|---|
+| "It's all right, thanks" cancelled a payout, because the agreement "it is" and the courtesy "all right" combined | "It is" agrees only at the end, or beside a yes or thanks |
+| "No, we still live there" was `false`: function words and the prompt's words can reverse an answer too | A yes or a no stands alone, or starts a statement of the same polarity in the present tense |
+| "I'll wait", "oh, I see" and "okay, well" kept the approval | The first two are no courtesies, and a turn must not end in an interjection |
+| "I accept 4300 euros" approved 4300 pounds | An answer must not name another `unit` than the terms. The question for the amount does not check that |
+
+The 2,071 harmless conversations have 289 extra questions, against 287 before all these changes.
+
 ### Telling a word from noise
 
 The pitch of [the check for other voices](bugs/bystander-approved.md) needs four of seven windows to agree, and only 48% of single spoken digits have one. So its absence cannot mean noise.
@@ -40,4 +51,5 @@ The claims agent's own confirmations do not have it.
 |---|---|---|
 | A yes that is qualified after 2.2 s | Until she speaks, her audio is that of a plain yes, and every wait has a longer pause | Every claim opens later by the added wait. Kiara has about 2 s left of her 55. Her words are filed, and the payout needs its own confirmation |
 | An objection from another phone, on a shared policy, beside her own new claim | "Better sit on it until Monday" and a stranger's detail differ only in meaning | Counting every call with free speech stops every deferred payout of a busy policy, which the design requires to be sent. So she is told to object from the same phone, and an objection that the interpreter recognizes counts |
+| An ironic "oh, great" in the hold | Its transcript is that of a pleased caller | Asking again after every courtesy, which adds a turn for each caller who thanks the agent |
 | A synthesizer that says other words, with plausible word times | Its response equals a right one | Recognizing the agent's own audio doubles the load on `asr`, and then trusts that server |

@@ -80,3 +80,19 @@ Native clients paid 217 of 228 (95%) on those seeds. Real processes over SIP pai
 **What stands in the way of 95%.** Two thirds of the 34 unpaid callers had talked over a request with free speech. That withdraws it, and the confirmation, the offer and
 a new hold take about 35 s. Most of the rest lost five or more holds in a row. Not built, because each weakens a rule: no announcement after a keyed amount,
 ignoring losses while the first hold waits for its report, and an offer without the confirmation after free speech.
+
+## Most unpaid approvals are still in progress
+
+In virtual time over SIP, with the simulator's benchmark scenario:
+
+| Run | Paid |
+|---|---|
+| The workload's 120 s, 300 calls, nine seeds | 371 of 445 (83%) |
+| The same with a last phase that makes it 600 s, 200 calls, three seeds | 539 of 554 (97%) |
+
+So the line delays a payout more often than it prevents one. The first hold survived in 179 of 503 attempts (36%), because it also waits for a report or a second of assumed delay, and a hold after the key in 192 of 360 (53%).
+In the short runs, the first offer comes after a minute or more, which leaves time for few attempts. `e43f86a1` had no confirmation before an offer, asked for no amount and waited for no evidence of playout.
+Each of those was added against a wrong payout, so none was removed, and the goal of 95% in 120 s is missed.
+
+The traces showed one needless repetition. A reported loss or a gateway's loss from before the request is logged after it, and made a voided hold repeat the terms. Its gain was not measured.
+`reported_loss_before_the_request_does_not_repeat_approved_terms` tests the fix.

@@ -80,3 +80,14 @@ fn text_is_decided_by_the_answer_and_the_hold() {
         assert_eq!(decide_text(&script, turns), expected, "{turns:?}");
     }
 }
+
+/// The transcript has no intonation.
+#[test]
+#[should_panic(expected = "an ironic remark kept the approval")]
+fn known_issue_ironic_courtesy_withdraws_the_approval() {
+    let script = Script::new(&build_request(&[])).unwrap();
+    assert!(
+        decide_text(&script, &["yes", "oh great"]) != Verdict::Approved,
+        "an ironic remark kept the approval"
+    );
+}
