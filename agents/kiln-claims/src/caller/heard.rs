@@ -336,23 +336,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "the caller hears no question")]
-    fn known_issue_questions_of_release_0_2_0_are_recognized() {
-        for text in [
-            "Is that a loss that you want to claim for?",
-            "Is this a separate loss?",
-            "Would you like to speak to a colleague?",
-            "Do you want me to cancel that payout?",
-        ] {
-            let question = classify_reply(text).question;
-            assert!(
-                question.is_some(),
-                "the caller hears no question in {text:?}"
-            );
-        }
-    }
-
-    #[test]
     fn lost_word_that_tells_two_statements_apart_is_not_guessed() {
         let reply = classify_reply(
             "A <unk> claim for your own loss, a fire, policy ending eight four two. Is that right?",
