@@ -69,9 +69,7 @@ fn idle_open_calls_leave_memory_and_continue_after_the_outage() {
     assert_eq!(cluster.get_replica(0).count_resident_records(), 0);
     cluster.stream_entries(&owners[..1], 6000);
     let call_id = cluster.owners[&owners[1]].call_id;
-    owners[1] = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    owners[1] = cluster.resume_call(WRITERS[1], call_id, 0, 1);
     let backlog_bytes = get_journal_bytes(&cluster);
 
     cluster.archive.is_unavailable = false;
@@ -141,14 +139,8 @@ fn power_loss_at_any_point_of_the_drain_loses_nothing() {
 fn new_owner_reads_evicted_frames_during_the_outage() {
     let (mut cluster, mut owners, closed_id) = build_backlog();
     let call_id = cluster.owners[&owners[0]].call_id;
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
-    cluster
-        .writers
-        .get_mut(&owner.0)
-        .unwrap()
-        .read_frames(owner.1, 333, cluster.now);
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
+    cluster.read_frames(owner, 333);
     cluster.wait_until(100, |cluster| {
         cluster.owners[&owner].first_frame_read == Some(333)
     });

@@ -311,6 +311,24 @@ impl Cluster {
         }
     }
 
+    /// Runs a client's takeover, which must succeed.
+    #[track_caller]
+    pub fn resume_call(
+        &mut self,
+        node: usize,
+        call_id: CallId,
+        leg: u32,
+        resume_counter: u32,
+    ) -> Owner {
+        let claim = self.build_resume(call_id, leg, resume_counter);
+        self.take_over(node, call_id, claim).unwrap()
+    }
+
+    pub fn read_frames(&mut self, owner: Owner, first_frame: u32) {
+        let writer = self.writers.get_mut(&owner.0).unwrap();
+        writer.read_frames(owner.1, first_frame, self.now);
+    }
+
     pub fn build_resume(&self, call_id: CallId, leg: u32, resume_counter: u32) -> Claim {
         Claim::Resume {
             token: self.histories[&call_id].resume_token.clone(),

@@ -12,14 +12,8 @@ fn mutated_messages_never_panic_a_replica() {
         let mut cluster = Cluster::start(seed);
         cluster.captured_messages = Some(Vec::new());
         let (_, call_id) = cluster.start_call(2000);
-        let owner = cluster
-            .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-            .unwrap();
-        cluster
-            .writers
-            .get_mut(&owner.0)
-            .unwrap()
-            .read_frames(owner.1, 0, cluster.now);
+        let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
+        cluster.read_frames(owner, 0);
         cluster.kill_node(0, false);
         cluster.start_node(0);
         cluster.stream_entries(&[owner], 2000);

@@ -73,9 +73,7 @@ fn wiped_replica_recovers_its_promise() {
         .network
         .blocked_routes
         .extend([(WRITERS[1], 2), (old_owner.0, 1)]);
-    cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    cluster.resume_call(WRITERS[1], call_id, 0, 1);
     cluster.kill_node(WRITERS[1], false);
     cluster.kill_node(0, false);
     cluster.disks[0].wipe();
@@ -97,9 +95,7 @@ fn calls_survive_a_power_loss_of_every_node() {
         cluster.stream_entries(&[owner], duration_ms);
         (0..NODE_COUNT).for_each(|node| cluster.kill_node(node, false));
         (0..NODE_COUNT).for_each(|node| cluster.start_node(node));
-        let owner = cluster
-            .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-            .unwrap();
+        let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
         cluster.finish_call(owner);
     }
 }
@@ -135,9 +131,7 @@ fn writer_discards_the_votes_of_a_closed_connection() {
     cluster.wait_until_durable(owner);
     cluster.kill_node(owner.0, false);
     cluster.kill_node(1, false);
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
     cluster.finish_call(owner);
 }
 

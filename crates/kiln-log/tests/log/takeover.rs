@@ -11,9 +11,7 @@ fn paused_owner_is_fenced_when_it_wakes() {
     let (old_owner, call_id) = cluster.start_call(1000);
     cluster.append_entry(old_owner, EntryKind::Record).unwrap();
     cluster.is_paused[old_owner.0] = true;
-    let new_owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    let new_owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
     cluster.is_paused[old_owner.0] = false;
     cluster.wait_until(100, |cluster| {
         cluster.owners[&old_owner].state == OwnerState::Fenced
@@ -30,9 +28,7 @@ fn paused_owner_is_fenced_when_it_wakes() {
 fn invalid_claims_do_not_disturb_the_owner() {
     let mut cluster = Cluster::start(2);
     let (_, call_id) = cluster.start_call(100);
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 2))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 2);
     let cases = [
         (
             cluster.build_resume(call_id, 0, 1),
@@ -58,9 +54,7 @@ fn invalid_claims_do_not_disturb_the_owner() {
 fn new_leg_excludes_older_legs() {
     let mut cluster = Cluster::start(3);
     let (_, call_id) = cluster.start_call(100);
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 1, 0))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[1], call_id, 1, 0);
     assert_eq!(
         cluster.owners[&owner].state,
         OwnerState::Owning { term: 2, leg: 1 }
@@ -110,9 +104,7 @@ fn replica_that_missed_the_whole_call_completes_a_quorum() {
     let (_, call_id) = cluster.start_call(4000);
     cluster.kill_node(WRITERS[0], false);
     cluster.kill_node(0, false);
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
     cluster.finish_call(owner);
 }
 
@@ -120,15 +112,9 @@ fn replica_that_missed_the_whole_call_completes_a_quorum() {
 fn new_owner_reads_frames_from_memory_and_from_the_archive() {
     let mut cluster = Cluster::start(6);
     let (_, call_id) = cluster.start_call(6000);
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
     for first_frame in [295, 10, 300] {
-        cluster
-            .writers
-            .get_mut(&owner.0)
-            .unwrap()
-            .read_frames(owner.1, first_frame, cluster.now);
+        cluster.read_frames(owner, first_frame);
         cluster.wait_until(1000, |cluster| {
             cluster.owners[&owner].first_frame_read == Some(first_frame)
         });
@@ -155,9 +141,7 @@ fn orphan_is_adopted_and_can_still_be_resumed() {
     cluster
         .take_over(WRITERS[1], call_id, Claim::Orphan)
         .unwrap();
-    let owner = cluster
-        .take_over(WRITERS[2], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[2], call_id, 0, 1);
     cluster.finish_call(owner);
 }
 
@@ -194,14 +178,8 @@ fn frame_read_waits_for_an_unavailable_archive() {
     let mut cluster = Cluster::start(8);
     let (_, call_id) = cluster.start_call(6000);
     cluster.archive.is_unavailable = true;
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
-    cluster
-        .writers
-        .get_mut(&owner.0)
-        .unwrap()
-        .read_frames(owner.1, 0, cluster.now);
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
+    cluster.read_frames(owner, 0);
     cluster.run_for(2000);
     assert_eq!(cluster.owners[&owner].first_frame_read, None);
     cluster.archive.is_unavailable = false;
@@ -233,9 +211,7 @@ fn frames_after_the_replay_start_need_no_archive() {
     cluster.stream_entries(&[owner], 200);
     cluster.kill_node(owner.0, false);
     cluster.sync_probabilities = [1.0; 3];
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
     let writer = cluster.writers.get_mut(&owner.0).unwrap();
     assert_eq!(writer.get_replay_start(owner.1), 90);
     writer.read_frames(owner.1, 95, cluster.now);
@@ -250,9 +226,7 @@ fn utterance_from_the_first_frame_needs_no_archive() {
     let (owner, call_id) = cluster.start_call(6000);
     cluster.archive.is_unavailable = true;
     cluster.kill_node(owner.0, false);
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
     let writer = cluster.writers.get_mut(&owner.0).unwrap();
     writer.read_frames(owner.1, 0, cluster.now);
     cluster.run_for(100);
@@ -343,15 +317,9 @@ fn frames_of_a_missing_pack_are_read_as_a_gap() {
     let (_, call_id) = cluster.start_call(6000);
     let part = cluster.get_replica(0).read_call(call_id).unwrap().parts[1];
     cluster.archive.archive.delete_pack(part.pack_id).unwrap();
-    let owner = cluster
-        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
-        .unwrap();
+    let owner = cluster.resume_call(WRITERS[1], call_id, 0, 1);
     cluster.owners.get_mut(&owner).unwrap().lost_frames = part.first_frame..part.end_frame();
-    cluster
-        .writers
-        .get_mut(&owner.0)
-        .unwrap()
-        .read_frames(owner.1, 0, cluster.now);
+    cluster.read_frames(owner, 0);
     cluster.wait_until(1000, |cluster| {
         cluster.owners[&owner].first_frame_read == Some(0)
     });

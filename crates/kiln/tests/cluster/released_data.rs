@@ -8,8 +8,8 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::directory::{ClusterDirectory, wait_until};
-use crate::storage::read_incomplete_output;
+use crate::directory::ClusterDirectory;
+use crate::storage::{read_incomplete_output, wait_until_all_calls_are_archived};
 
 const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 
@@ -108,13 +108,7 @@ fn assert_searches_find(directory: &ClusterDirectory, call: &Value) {
 fn check_released_data(version: &str, later_call_ids: &[&str]) -> ClusterDirectory {
     let directory = extract_released_data(version);
     directory.read_output("cluster up --calls=4");
-    wait_until(|| {
-        let output = directory.run_command("calls list");
-        String::from_utf8_lossy(&output.stdout)
-            .matches("archived")
-            .count()
-            == 4
-    });
+    wait_until_all_calls_are_archived(&directory);
 
     let expected_calls =
         std::fs::read(format!("{DATA_DIRECTORY}/release-{version}/expected.json")).unwrap();

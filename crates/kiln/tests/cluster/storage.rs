@@ -28,7 +28,7 @@ pub fn read_incomplete_output(directory: &ClusterDirectory, arguments: &str) -> 
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
 }
 
-fn wait_until_all_calls_are_archived(directory: &ClusterDirectory) {
+pub fn wait_until_all_calls_are_archived(directory: &ClusterDirectory) {
     wait_until(|| {
         let output = directory.run_command("calls list").stdout;
         String::from_utf8_lossy(&output).matches("archived").count() == 4
@@ -408,13 +408,7 @@ fn open_call_whose_lookup_of_the_policy_is_being_retried_needs_a_review() {
 fn payout_needs_verification_after_a_log_group_is_forgotten() {
     let directory = extract_released_data("0.2.0");
     directory.read_output("cluster up --calls=4");
-    wait_until(|| {
-        let output = directory.run_command("calls list");
-        String::from_utf8_lossy(&output.stdout)
-            .matches("archived")
-            .count()
-            == 4
-    });
+    wait_until_all_calls_are_archived(&directory);
     let config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
     let archive = Archive::open(&config.load_archive_settings().unwrap()).unwrap();
     (0..3).for_each(|slot| archive.activate_slot(1, slot).unwrap());

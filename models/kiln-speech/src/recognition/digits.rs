@@ -1,6 +1,6 @@
 //! Favours number words while the agent expects digits, so that "six two eight" is not "six to eight".
 
-use crate::synthesis::{NUMBER_WORDS, TENS};
+use kiln_consent::number_names::{SMALL_NAMES, TENS_NAMES};
 
 /// Clear speech of other words still wins against this. See `journal/real-speech.md`.
 pub(super) const EXPECTED_BIAS: f32 = 5.0;
@@ -26,7 +26,10 @@ enum TokenClass {
 }
 
 pub(super) fn is_number_word(word: &str) -> bool {
-    let mut names = NUMBER_WORDS.iter().chain(&TENS).chain(&OTHER_NUMBER_TOKENS);
+    let mut names = SMALL_NAMES
+        .iter()
+        .chain(&TENS_NAMES)
+        .chain(&OTHER_NUMBER_TOKENS);
     word.starts_with(|symbol: char| symbol.is_ascii_digit()) || names.any(|name| *name == word)
 }
 

@@ -23,7 +23,6 @@ use parking_lot::Mutex;
 
 use self::cache::RecordingCache;
 use self::clause::Clause;
-pub(crate) use self::numerals::{NUMBER_WORDS, TENS};
 use self::phrases::Phrases;
 use self::piper::Piper;
 use crate::executor::{Engine, Job};

@@ -1,30 +1,7 @@
 //! Spells the numerals and symbols in a word, so that an amount is never read as a year.
 
-pub(crate) const NUMBER_WORDS: [&str; 20] = [
-    "zero",
-    "one",
-    "two",
-    "three",
-    "four",
-    "five",
-    "six",
-    "seven",
-    "eight",
-    "nine",
-    "ten",
-    "eleven",
-    "twelve",
-    "thirteen",
-    "fourteen",
-    "fifteen",
-    "sixteen",
-    "seventeen",
-    "eighteen",
-    "nineteen",
-];
-pub(crate) const TENS: [&str; 8] = [
-    "twenty", "thirty", "forty", "fifty", "sixty", "seventy", "eighty", "ninety",
-];
+use kiln_consent::number_names::{SMALL_NAMES, TENS_NAMES};
+
 const SCALES: [(u64, &str); 4] = [
     (1_000_000_000, "billion"),
     (1_000_000, "million"),
@@ -51,8 +28,12 @@ fn spell_cardinal(value: u64) -> String {
                 if rest < 100 { " and " } else { ", " },
             )
         }
-        None if value >= 20 => (TENS[value as usize / 10 - 2].to_owned(), value % 10, " "),
-        None => return NUMBER_WORDS[value as usize].to_owned(),
+        None if value >= 20 => (
+            TENS_NAMES[value as usize / 10 - 2].to_owned(),
+            value % 10,
+            " ",
+        ),
+        None => return SMALL_NAMES[value as usize].to_owned(),
     };
     match rest {
         0 => head,
@@ -62,7 +43,7 @@ fn spell_cardinal(value: u64) -> String {
 
 fn spell_digits(text: &str) -> String {
     let digits = text.chars().filter_map(|character| character.to_digit(10));
-    Vec::from_iter(digits.map(|digit| NUMBER_WORDS[digit as usize])).join(" ")
+    Vec::from_iter(digits.map(|digit| SMALL_NAMES[digit as usize])).join(" ")
 }
 
 fn spell_integer(text: &str, is_amount: bool) -> String {

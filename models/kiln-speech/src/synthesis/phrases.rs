@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use super::NUMBER_WORDS;
+use kiln_consent::number_names::SMALL_NAMES;
 
 /// Spoken in place of a placeholder and around a digit, so that their neighbours have a natural intonation.
 const CARRIER_WORD: &str = "nine";
@@ -35,7 +35,7 @@ struct Phrase {
 pub(super) struct Phrases(Vec<Phrase>);
 
 fn is_digit(word: &str) -> bool {
-    NUMBER_WORDS[..10].contains(&word.strip_suffix(['.', ',']).unwrap_or(word))
+    SMALL_NAMES[..10].contains(&word.strip_suffix(['.', ',']).unwrap_or(word))
 }
 
 fn build_digit_piece(word: &str) -> Piece {
@@ -81,7 +81,7 @@ impl Phrases {
     /// Returns the source of every fixed piece, with repetitions. Digits come first.
     pub fn list_sources(&self) -> Vec<String> {
         let digits = ["", ",", "."].into_iter().flat_map(|suffix| {
-            (NUMBER_WORDS[..10].iter())
+            (SMALL_NAMES[..10].iter())
                 .map(move |name| build_digit_piece(&format!("{name}{suffix}")).source)
         });
         let sentences = self.0.iter().map(|phrase| phrase.source.clone());
