@@ -1,6 +1,6 @@
 //! Simulated connections, which deliver in order or close.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,10 @@ pub struct Network {
     connection_count: u32,
     /// Pairs of (sender, receiver) whose messages are delayed until the pair is removed.
     pub blocked_routes: BTreeSet<(usize, usize)>,
+    /// What each node can receive, if that is limited.
+    pub bytes_per_s: Option<f64>,
+    /// When each node's limited link has delivered its queue.
+    idle_times: BTreeMap<usize, Timestamp>,
 }
 
 impl Network {
@@ -51,13 +55,19 @@ impl Network {
         sender: usize,
         connection: ConnectionId,
         message: Option<Bytes>,
-        arrival: Timestamp,
+        mut arrival: Timestamp,
     ) {
         if let Some(stream) = self
             .streams
             .iter_mut()
             .find(|stream| (stream.connection, stream.sender) == (connection, sender))
         {
+            if let (Some(bytes_per_s), Some(message)) = (self.bytes_per_s, &message) {
+                let idle_time = self.idle_times.entry(stream.receiver).or_insert(arrival);
+                arrival = arrival.max(*idle_time)
+                    + Duration::from_secs_f64(message.len() as f64 / bytes_per_s);
+                *idle_time = arrival;
+            }
             stream.queue.push_back((arrival, message));
         }
     }

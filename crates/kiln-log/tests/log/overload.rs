@@ -337,3 +337,34 @@ fn admitted_calls_are_not_slowed_by_saturated_disks() {
 fn known_issue_admitted_calls_are_not_slowed_by_disks_that_barely_hold_their_entries() {
     assert_timely_acknowledgements(13_000, Journals);
 }
+
+/// Heartbeats wait behind the appends, so a writer takes the link's queue for its latency.
+#[test]
+#[should_panic(expected = "has proven no shortage")]
+fn known_issue_shortage_of_a_shared_links_bandwidth_is_proven_to_every_writer() {
+    const CALL_COUNT: u32 = 100;
+    let mut cluster = Cluster::start(1);
+    let nodes = WRITERS
+        .iter()
+        .cycle()
+        .take(CALL_COUNT as usize * WRITERS.len());
+    let owners = Vec::from_iter(nodes.map(|node| cluster.open_call(*node)));
+    cluster.stream_entries(&owners, 1000);
+    // Half of what the frames need.
+    cluster.network.bytes_per_s = Some(0.5 * owners.len() as f64 * 50.0 * 200.0);
+    let mut unproven_nodes = WRITERS.to_vec();
+    for _ in 0..500 {
+        for &owner in &owners {
+            cluster.append_entry(owner, EntryKind::Frame).unwrap();
+        }
+        cluster.run_for(20);
+        unproven_nodes.retain(|node| {
+            let mut capacities = cluster.writers[node].list_capacities();
+            !capacities.any(|(_, capacity)| (1..CALL_COUNT).contains(&capacity))
+        });
+    }
+    assert!(
+        unproven_nodes.is_empty(),
+        "{unproven_nodes:?} has proven no shortage within 10 s"
+    );
+}
