@@ -144,4 +144,5 @@ Entries describe the code at the time they were written. The [manual](../README.
 - [The log's model](log-model.md): checking every order of events.
 - [The independent check](independent-check.md): clients and a checker that share no code with Kiln.
 - [The independent check of pools](independent-check-cluster.md): membership, deferred payouts and reports.
+- [The check of overflow and shedding](independent-check-calls.md): its promises, runs and ten faults.
 - [Power loss](power-loss.md): testing for a missing sync.
