@@ -18,6 +18,7 @@ HOLD_IN_FLIGHT_FRAME_COUNT = 5
 PROTECTED_PAUSE_US = 4_000_000
 # Audio after a longer silence is a new start.
 MAX_FRAME_SPACING_US = 80_000
+FILLER_SILENCE_US = 4_000_000
 GATEWAY_FILLER = ["Just", "a", "moment."]
 
 
@@ -122,10 +123,12 @@ def list_prompt_continuations(call: Call) -> Iterator[int]:
 
 def remove_gateway_fillers(prompts: list[PlayedFrame]) -> Iterator[PlayedFrame]:
     """The prompt that a filler interrupts continues after it. A filler's stray frame remains."""
-    next_index = None
+    next_index, previous_us = None, 0
     for frame in prompts:
         word = frame.word
         is_start = (word.text, word.frame_index) == (GATEWAY_FILLER[0], 0)
+        is_start &= frame.latest_us - previous_us >= FILLER_SILENCE_US
+        previous_us = frame.earliest_us
         is_filler_word = GATEWAY_FILLER[word.word_index : word.word_index + 1] == [word.text]
         if is_start or (is_filler_word and word.frame_index == next_index):
             next_index = word.frame_index + 1

@@ -1,4 +1,4 @@
-"""Checks what happens to an admitted caller whom Kiln sheds or drops (docs/scheduling.md)."""
+"""Checks what happens to an admitted caller whom Kiln sheds or drops (docs/overflow.md)."""
 
 import itertools
 from collections.abc import Iterator
