@@ -42,7 +42,7 @@ Entries describe the code at the time they were written. The [manual](../README.
 - [Several agents](several-agents.md): routing by number, and versions of an agent's state.
 - [The claims agent's grammar](claims-agent-grammar.md): understanding everyday speech.
 - [Closed confirmations](closed-confirmations.md): a yes-or-no question before every consequence.
-- [First](closed-confirmations-blind-test.md), [second](closed-confirmations-second-blind-test.md) and [third](closed-confirmations-third-blind-test.md) blind tests of those confirmations.
+- [First](closed-confirmations-blind-test.md), [second](closed-confirmations-second-blind-test.md), [third](closed-confirmations-third-blind-test.md) and [fourth](closed-confirmations-fourth-blind-test.md) blind tests of those confirmations.
 - [Holding a yes](held-yes.md): leaving time to qualify a confirmation.
 - [Evidence in the hold](evidence-in-the-hold.md): interjections, invented words and ambiguous answers, and what no listener can tell.
 - [Read-back](read-back.md): accepting a spoken policy number.
