@@ -26,7 +26,9 @@ After these changes, 3 of the first 13,437 seeds from 98000000 failed; the batch
 | 96004583, 96011259 | Eight requests for consent end in a transfer: for a caller who needs 8 s on a lossy line, and for one who always answers early |
 | 98010363 | A gateway with one call needed 6.6 s to notice a cut from the carrier |
 | 98011584 | Speech that began as a background sound became prominent inside a word, which was split between two utterances |
-| 98013436 | A gap that hid the end of a word counted whole as her pause, so the agent started 20 ms before the protected 4 s |
+| 99102561, 99103234, of the 4,000 from 99100000 at `9e1fcc33` | The merger's estimates again: a frame is out of order after three changes of owner, and a late one has the wrong position |
+| `--shortages` 7310015 at `78f9e407` | A shed call closed while a copy that was cut off still received it. That gateway then died, and no gap marks its last frames |
+| `--stress-gateways` 92372 at `c29eb465` | "Are you still there?" played while only a starved copy heard the caller |
 
 **Tried and removed.** Skipping a gap that is too short for the late audio fixed one of the two seeds that it was written for.
 

@@ -50,7 +50,7 @@ The simulator played a zone's loss with 90 SIP calls, pauses of each node for 10
 | The same 100 seeds again | False: the network delayed a packet by 65 ms, which looked like a restart | The gateway skips timestamps after its own gap, so a packet with the next timestamp is no restart |
 | The same 100 seeds again | False: a new leg's first audio had no faster packet before it | A later one dates it |
 
-Continued audio, and the caller's packets, are still dated only to within 60 ms.
+After all six, 200 fresh seeds with 12,268 moves had no violation. Continued audio, and the caller's packets, are still dated only to within 60 ms.
 
 ## The catastrophe after these changes
 

@@ -389,3 +389,21 @@ fn audio_that_the_network_holds_at_the_agents_hang_up_is_logged() {
         assert_eq!(get_count(&outcome, "excused.FramesAfterClose"), 0);
     }
 }
+
+#[test]
+#[should_panic(expected = "the log has no gap there")]
+fn known_issue_gap_covers_the_packets_that_are_overtaken_in_a_new_calls_second_stall() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    // Only with a network does the checker accept late packets.
+    scenario.workload.carrier_network = Some(kiln_bench::workload::CarrierNetwork {
+        delay_ms: 0.0,
+        uplink_spikes: None,
+        downlink_spikes: None,
+    });
+    // The stall ends 900 ms before it releases its last packets.
+    scenario.faults = vec![Fault {
+        duration: Duration::from_millis(5_100),
+        ..build_fault(Action::StallCarrier, &[0, 1, 2], 0, 0)
+    }];
+    run_without_failures(&scenario);
+}
