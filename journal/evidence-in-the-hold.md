@@ -25,7 +25,7 @@ A fourth blind set and probes by another model then found faults in these rules 
 | "It's all right, thanks" cancelled a payout, because the agreement "it is" and the courtesy "all right" combined | "It is" agrees only at the end, or beside a yes or thanks |
 | "No, we still live there" was `false`: function words and the prompt's words can reverse an answer too | A yes or a no stands alone, or starts a statement of the same polarity in the present tense |
 | "I'll wait", "oh, I see" and "okay, well" kept the approval | The first two are no courtesies, and a turn must not end in an interjection |
-| "I accept 4300 euros" approved 4300 pounds | An answer must not name another `unit` than the terms. The question for the amount does not check that |
+| "I accept 4300 euros" approved 4300 pounds | An answer must not name another `unit` than the terms |
 
 The 2,071 harmless conversations have 289 extra questions, against 287 before all these changes.
 

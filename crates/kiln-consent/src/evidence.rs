@@ -452,7 +452,7 @@ impl Evidence {
     /// Returns the class of `text`, and whether it has the amount that the request asked for.
     fn classify_words(&self, text: &str) -> (PhraseClass, bool) {
         match (self.request.as_ref()).is_some_and(|request| request.asks_amount) {
-            true => self.grammar.classify_with_amount(text, &self.amount),
+            true => (self.grammar).classify_answer(text, &self.terms, Some(&self.amount)),
             false => (self.grammar.classify(text, &self.terms), false),
         }
     }

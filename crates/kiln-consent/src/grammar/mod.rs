@@ -89,13 +89,7 @@ impl Grammar {
 
     /// Classifies `answer`. An approval may repeat a number of `terms`, and no other number.
     pub fn classify(&self, answer: &str, terms: &str) -> PhraseClass {
-        self.classify_answer(answer, terms, false).0
-    }
-
-    /// Classifies an `answer` to the question for `amount`, which is then an approval phrase by itself.
-    /// Also returns whether `answer` has it.
-    pub(crate) fn classify_with_amount(&self, answer: &str, amount: &str) -> (PhraseClass, bool) {
-        self.classify_answer(answer, amount, true)
+        self.classify_answer(answer, terms, None).0
     }
 
     /// Returns whether `terms` name a unit, and `words` name one that `terms` lack.
@@ -108,8 +102,17 @@ impl Grammar {
             && (words.iter()).any(|word| is_unit(word) && !terms.contains(word))
     }
 
-    fn classify_answer(&self, answer: &str, terms: &str, asks_amount: bool) -> (PhraseClass, bool) {
-        let (mut words, terms) = (split_words(answer), split_words(terms));
+    /// Classifies `answer`, and returns whether it has a number that it may repeat. If the question asked
+    /// for `amount`, that is the only such number, and is an approval phrase by itself.
+    pub(crate) fn classify_answer(
+        &self,
+        answer: &str,
+        terms: &str,
+        amount: Option<&str>,
+    ) -> (PhraseClass, bool) {
+        let mut words = split_words(answer);
+        let has_other_unit = self.has_other_unit(&words, &split_words(terms));
+        let (terms, asks_amount) = (split_words(amount.unwrap_or(terms)), amount.is_some());
         let is_truncated = words.len() > MAX_WORD_COUNT;
         words.truncate(MAX_WORD_COUNT);
         words::replace_spelled_numbers(&mut words, &terms);
@@ -161,7 +164,7 @@ impl Grammar {
             PhraseClass::Refusal
         } else if boundaries & end == 0
             || is_truncated
-            || self.has_other_unit(&words, &terms)
+            || has_other_unit
             || answer.contains(['?', '¿', '？', '؟'])
             || find_ends(&self.other, end - 1) != 0
         {

@@ -34,6 +34,7 @@ fn only_a_spoken_answer_with_the_amount_approves() {
         ("go ahead", Parked),
         ("2500", Withdrawn),
         ("400 pounds", Withdrawn),
+        ("2400 euros", Withdrawn),
         ("only 2400", Withdrawn),
     ] {
         let mut session = start_after_amount_request();
