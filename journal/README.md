@@ -82,6 +82,7 @@ Entries describe the code at the time they were written. The [manual](../README.
 - [Dead air](gap-dead-air.md): the silence after a gateway fails.
 - [A silent zone](zone-partition.md): a zone that closes no connection.
 - [Drops in a zone's loss](zone-loss-drops.md): their causes at full size.
+- [Stalls and shedding](stall-drops.md): moves, fillers and apologies while the log or a pool is short.
 - [Packet loss](packet-loss.md): masking it between machines.
 
 ## Carriers
