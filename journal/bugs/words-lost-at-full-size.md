@@ -52,9 +52,9 @@ The simulator played a zone's loss with 90 SIP calls, pauses of each node for 10
 
 After all six, 200 fresh seeds with 12,268 moves had no violation. Continued audio, and the caller's packets, are still dated only to within 60 ms.
 
-## The catastrophe after these changes
+## The catastrophe, without these changes
 
-At `9e1fcc33` it had no `frames_lost` and no `words_lost`, but 104 `talk_overs`. Of the 132 with a trace on all generators, 7 fell in the zone's loss.
+It ran at `78f9e407`, so no change above has been tried at full size. It had no `frames_lost` and no `words_lost`, but 104 `talk_overs`. Of the 132 with a trace on all generators, 7 fell in the zone's loss.
 The gateway read the caller's first frame of speech 160 ms after it was sent at the median, and 440 ms at the 90th percentile.
 
 | At the start, the gateway had read | Count |
