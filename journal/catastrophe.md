@@ -36,7 +36,7 @@ The first rule with weights was kept, because counts are a second old and a stee
 A 503 from a gateway above the mean gives a busy tone on a carrier that does not retry. Leaving it out of the list loses capacity if the emptier gateways are smaller and full.
 The dispatcher's list repeats a line instead of using Kamailio's weights, which are whole percentages.
 
-## 40,000 SIP calls, at `9e1fcc33`
+## 40,000 SIP calls, at `78f9e407`
 
 251 machines with the layout of [the earlier runs](full-size.md#with-an-even-spread-at-2d1d90fc). 15 gateways, 6 controllers, 6 replicas and 3 hosts of workers start, and 130 hosts join from 5 to 220 s.
 The median host lost 1-3% of its CPU, and the worst over 40%. One run, **valid** with 69 of 80 generators, which were the quietest of 85.
@@ -110,3 +110,8 @@ A callback rang after 225 s at p50 and 289 s at p99. One in a hundred overtook a
 | p90 of 731 ms | The reply is sent at 631 ms, 7 ms over the limit. The way to the caller and back takes the other 91 ms, against 49 in `peak` at `2d1d90fc`. Here every generator sends to every gateway, so the tunnels batch less; that is a guess |
 | p90 of 2.7 s in the shortage | The controllers that first measured 150% shed a part of their calls. That left the others under the threshold, and the pool overloaded |
 | Refusals in the growth | The pools' limit, from 200 s on. They were 59% busy over the whole run |
+
+## The question for a quarter of the size
+
+That build lacked the later fixes to the apology, to the hang-up and to three causes of `talk_overs`. Those faults appear almost only on separate hosts that lose CPU.
+Do they remain in the final code? A quarter of the machines, with the same load on each, can tell.

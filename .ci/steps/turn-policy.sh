@@ -4,7 +4,7 @@
 # pip: matplotlib pandas-stubs
 set -euo pipefail
 
-mypy --strict benches/plot_turn_policy.py benches/plot_model_requests.py benches/plot_soak.py \
+mypy --strict benches/plot_turn_policy.py benches/plot_model_requests.py benches/plot_soak.py benches/plot_outcomes.py \
   benches/evaluate_turn_policy.py
 plot_file=$(mktemp --suffix .svg)
 trap 'rm -f "$plot_file"' EXIT
