@@ -384,4 +384,36 @@ mod tests {
             assert_eq!(decide(&evidence, 0, 0), expected);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the deferred approval needs an operator")]
+    fn known_issue_deferral_survives_the_end_of_a_gateway_that_failed_before_the_request() {
+        use kiln_protocol::record::{HoldCompleted, LineClosed, Record, SourceEnded, record::Kind};
+
+        let [expected, actual] = [true, false].map(|is_complete| {
+            let id = ActionId::default();
+            let mut evidence = Evidence::for_hold(id, &Default::default(), 300);
+            evidence.request = Some(Request {
+                is_deferral: true,
+                ..Default::default()
+            });
+            // The call left source 0 before the request, so no `OwnerChanged` precedes its end.
+            for kind in [
+                Kind::SourceEnded(SourceEnded {
+                    source: 0,
+                    is_complete,
+                }),
+                Kind::HoldCompleted(HoldCompleted { id }),
+                Kind::LineClosed(LineClosed::default()),
+            ] {
+                evidence.apply_record(&Record {
+                    kind: Some(kind),
+                    ..Default::default()
+                });
+            }
+            decide(&evidence, 0, 0)
+        });
+        assert_eq!(expected, Verdict::Ended);
+        assert_eq!(actual, expected, "the deferred approval needs an operator");
+    }
 }
