@@ -100,7 +100,8 @@ class Network:
 
     def partition_zone(self, zone: int, open_port: int) -> contextlib.AbstractContextManager[None]:
         """Drop the zone's TCP traffic, except on `open_port`. SIP and RTP use UDP, and pass."""
-        ports = f"tcp sport != {open_port} tcp dport != {open_port}"
+        # nft would merge two plain comparisons into one, which only both ports together fail.
+        ports = " ".join(f"tcp {field} != {{ 1, {open_port} }}" for field in ("sport", "dport"))
         inside, outside = (f"& 0.0.0.255 {operator} 0.0.0.{zone + 1}" for operator in ("==", "!="))
         return self.drop_packets(
             f"{ports} ip saddr {inside} ip daddr {outside}",
