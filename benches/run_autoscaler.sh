@@ -143,6 +143,10 @@ exit_status=0
 run_at $carrier "$binaries/kiln" bench "${bench_options[@]}" || exit_status=$?
 run_at $carrier "$binaries/kiln" cluster status || true
 run_at $carrier "$binaries/kiln" archive verify || exit_status=$?
+if [ "$faults" = all ] && ! grep -q ' killed main-0-1$' "$output_directory/faults.txt"; then
+    echo "Invalid run: main-0-1 is declared as killed, but had left before second 400. The killed host's lost frames count as violations." >&2
+    exit_status=2
+fi
 grep ' after ' "$output_directory/samples.txt" || true
 echo "Hosts started: $(grep -c ' started ' "$events"). Processes that were restarted: $(grep -c '"ERROR"' "$output_directory/supervisors.txt")."
 exit $exit_status

@@ -47,8 +47,10 @@ None paid wrongly or lost an acknowledged frame.
 | [A host that returned without its disk](bugs/emptied-host-left-its-slots.md) left its groups on two replicas, and the next failure dropped their calls. Within 5 s it was refused for its name | Fixed |
 | [One loss was filed as two reports](bugs/loss-reported-twice.md) | Fixed |
 | With a zone cut off, the slowest report took 44 to 52 s. The first guess was [the lease](bugs/executor-lease-outlasted-its-holder.md), but a run with the shorter lease still took 50 s. Each request waited 2 s for every silent controller before it in the list | Both fixed. Trying hosts that are up first took one seed from 32 s to 8 s, in one run each |
-| A zone was cut off 0.3 s before the end of the agent's goodbye. The caller heard all of it, but the log has the call as lost | Open; once in about 1,400 calls |
+| Reports can still take 50 s in a partition: a probe that the claims system left unanswered just before its recovery holds the executor for 30 s | Within the promise |
+| [A gateway's earlier failure parks a deferred payout](bugs/failed-gateway-parks-a-later-deferral.md) that the caller was promised | Open, with a test |
+| A zone was cut off 0.3 s before the end of the agent's goodbye. The caller heard all of it, but the log has the call as lost | Open; seen once |
 | A replica whose group has retired is restarted for a moment, until its supervisor has read the table too | Harmless. The check ignores a replica that runs for under 2 s |
 
-Three mistakes were the check's own. Its caller answered the question for a security code with her policy number, and answered a repeated offer with a "yes" that it counted as a courtesy.
-It also expected a refusal to name a key instead of its section.
+Four mistakes were the check's own. Its caller answered the question for a security code with her policy number, and answered a repeated offer with a "yes" that it counted as a courtesy.
+It also expected a refusal to name a key instead of its section. And until the last repeat, every partition also cut the archive off, because `nft` merged two comparisons of ports.
