@@ -18,7 +18,7 @@ first rounds, it also read the gateway's overflow code to choose its attacks, an
 | | Once: not without a request, after an admission, early, or during the confirmation | `check_placed_once`, `check_confirmation_not_interrupted` |
 | | Oldest first within a second's worth, and within the rate over any 4 s | `check_callback_order`, `check_callback_rate` |
 | | Only allowed numbers, from `caller_id`, and admitted only after a key | `check_callback_parties` |
-| Shedding | The whole apology, after 4.1 s of silence, or `is_shed` for a native client; then the queue or the redirect | `check_failures_announced`, `check_apology_waits`, `check_failed_callers_rescued` |
+| Shedding | The whole apology, inside a turn only after 4.1 s of silence, or `is_shed` for a native client; then the queue or the redirect | `check_failures_announced`, `check_apology_waits`, `check_failed_callers_rescued` |
 | | Nobody is in dead air for 10 s; only a shortage sheds; no other call fails | `check_no_dead_air`, `check_shed_in_shortage`, `check_only_shed_calls_fail` |
 | | Her redial gets the reserve | `check_reserve` |
 
@@ -58,12 +58,13 @@ With the round trip left out of the latency, all three proved a half or 70% with
 
 Still open, and rare:
 
+- Since `52926e30` the apology plays through 300 ms of sound. That is no start, but the check expects silence after 220 ms of speech, and reports `talk_overs` of 3 to 6 frames for some shed callers. The rule was left strict.
 - A gateway that dies between an admission and the deletion leaves the callback, so she is called once more.
 - With one controller cut off and another behind 300 ms links, 2 of 592 turns got no reply for 10 s, although the third was healthy (`--faults degraded`, seed 380451).
 - A SIP caller whose carrier suppresses silence got no reply for 12 s, after her call moved just at the end of her word (`stalls` with line faults, seed 517971).
 - A call whose zone is cut off just before the end of the farewell is hung up correctly, but logged as lost.
 
-The check itself was wrong three times. It took a prompt that continued after the gateway's new filler for disorder, and now checks the two apart. It reported a payout without the amount when a caller approved just too early, heard the offer again and said a "yes" that it had labelled as a courtesy; that is fixed.
+The check itself was wrong four times. It reported stale audio in a leg whose only seven logged frames were all 322 ms late, because it takes a leg's clock from its fastest frame; with the machine's shared clock there is none, and that flaw remains. It took a prompt that continued after the gateway's new filler for disorder, and now checks the two apart. It reported a payout without the amount when a caller approved just too early, heard the offer again and said a "yes" that it had labelled as a courtesy; that is fixed.
 It reported a talk-over when a caller misheard a yes-or-no question and typed her policy number, whose first key the agent rightly took as a whole answer; that remains.
 
 ## Runs
@@ -83,3 +84,4 @@ All ran on four cores of a machine with a load average of 80 or more, two or thr
 | | Queue with `outages` | Twilio ended the calls while every gateway was dead, as documented. The check now excuses that |
 | | Busy 382863 and redirect 762874, with throttled links | 9. A third run at 66% (247367) passed, after a pool shortage had halved its calls |
 | `285ec26a`, with the fixes of 1 to 6 | `run_call_checks.sh`, 11 minutes | Seven of nine passed. `stalls` 517971 had the 12 s silence and no SIP payout, and queue with `outages` 946361 the false report about the filler |
+| Between `064ffda9` and `363443b6` | The same | Five passed. `stalls` 47075 had the false stale audio and no SIP payout. Both `pool` runs (701936, 364493) had the apology's overlap, and apologies at the end of a turn, which `cb813d6b` had just allowed. Queue with `outages` 828099 had SIP calls that got only a `BYE` after 14 s without any gateway, as documented. The last two are now excused |

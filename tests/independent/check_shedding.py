@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 
 from check_overflow import has_gateway_fault, is_ended_by_twilio, list_waits
-from check_service import REPLY_TIMEOUT_US, is_dropped
+from check_service import MIN_FATAL_OUTAGE_US, OUTAGE_EFFECT_US, REPLY_TIMEOUT_US, is_dropped
 from history import CARRIERS, Call, Fault
 from overflow_history import REDIRECT_NUMBER, OverflowHistory, PhoneCall
 from scripted_audio import PROMPT
@@ -44,6 +44,18 @@ def has_heard_apology(phone_call: PhoneCall, call: Call) -> bool:
     return any(call.answered_us < t <= end_us for t in phone_call.list_prompt_times_us("apology"))
 
 
+def has_lost_every_gateway(history: OverflowHistory, call: Call) -> bool:
+    """A SIP call that no gateway could take before its timeout gets only a BYE."""
+    is_lost = call.transport == "sip" and any(
+        fault.action == "kill"
+        and sum(name.startswith("gateway") for name in fault.nodes) == 3
+        and fault.end_us - fault.start_us >= MIN_FATAL_OUTAGE_US
+        and call.answered_us < fault.start_us < call.ended_us < fault.end_us + OUTAGE_EFFECT_US
+        for fault in history.admitted.faults
+    )
+    return history.admitted.apply_exemption("sip_calls_without_gateway", call.call_id, is_lost)
+
+
 def check_failures_announced(history: OverflowHistory) -> Iterator[str]:
     for phone_call, call in list_failed_calls(history):
         if call.transport == "ingest":
@@ -52,7 +64,8 @@ def check_failures_announced(history: OverflowHistory) -> Iterator[str]:
         elif not has_heard_apology(phone_call, call) and not is_ended_by_twilio(
             history, phone_call
         ):
-            yield f"{call.call_id}: the {call.transport} call ended without the whole apology"
+            if not has_lost_every_gateway(history, call):
+                yield f"{call.call_id}: the {call.transport} call ended without the whole apology"
 
 
 def check_failed_callers_rescued(history: OverflowHistory) -> Iterator[str]:
@@ -72,7 +85,7 @@ def check_failed_callers_rescued(history: OverflowHistory) -> Iterator[str]:
 
 
 def check_apology_waits(history: OverflowHistory) -> Iterator[str]:
-    """The gateway cannot tell where a sentence ends, so it starts only after a long silence."""
+    """Inside a turn, the apology starts only after a long silence."""
     for call in history.admitted.calls:
         words = [frame for frame in call.played if frame.word.position == 0]
         for first, *others in zip(words, words[1:], words[2:], words[3:], strict=False):
@@ -80,14 +93,14 @@ def check_apology_waits(history: OverflowHistory) -> Iterator[str]:
                 continue
             # A word that is still in flight cannot have been heard.
             frame_count = call.count_frames_by(first.earliest_us - 200_000)
-            ends = [
-                min(w.end_frame, frame_count) for w in call.words if w.first_frame < frame_count
-            ]
-            ends = [end for end, word in zip(ends, call.words, strict=False) if not word.is_typed]
-            if ends and call.map_sent_to_logged()[ends[-1] - 1] is not None:
-                silence_us = first.latest_us - call.sent[ends[-1] - 1].sent_us
-                if silence_us < APOLOGY_SILENCE_US:
-                    yield f"{call.call_id}: the apology began {silence_us // 1000} ms after speech"
+            spoken = [word for word in call.words if word.first_frame < frame_count]
+            if not spoken or (spoken[-1].ends_turn and spoken[-1].end_frame <= frame_count):
+                continue
+            index = min(spoken[-1].end_frame, frame_count) - 1
+            silence_us = first.latest_us - call.sent[index].sent_us
+            is_heard = not spoken[-1].is_typed and call.map_sent_to_logged()[index] is not None
+            if is_heard and silence_us < APOLOGY_SILENCE_US:
+                yield f"{call.call_id}: the apology began {silence_us // 1000} ms after speech"
 
 
 def check_no_dead_air(history: OverflowHistory) -> Iterator[str]:
