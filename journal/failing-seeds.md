@@ -34,3 +34,8 @@ After these changes, 3 of the first 13,437 seeds from 98000000 failed; the batch
 
 **What stands in the way.** Most failures with several gateway faults are new counterexamples to the merger's estimates. The carrier's RTP timestamp would position a frame exactly
 wherever a re-INVITE keeps it, but a frame has no field for it.
+
+## The last batch
+
+At `8f023402`, 1 of 6,000 fresh seeds failed: 1,000 from 99200000 and 5,000 from 99220000. The goal of 20,000 was not run.
+In 99221585 a zone froze near the end of a 4 s wait, the move did not complete in 1.6 s, and the caller hung up.
