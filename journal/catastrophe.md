@@ -107,11 +107,31 @@ A callback rang after 225 s at p50 and 289 s at p99. One in a hundred overtook a
 
 | Miss | Cause |
 |---|---|
+| 32 drops on all generators, model-labelled | In 26, the apology began in a pause inside her turn, waited for her and was then heard to its end. Since `2d72d2b6` the benchmark counts that as shed. In 5 it began 4.6-5.0 s after her turn, and the limit is 4.5. One caller hung up in dead air on a stuttering gateway |
+| `talk_overs` | In 116 of 132 traced cases the gateway had read under 120 ms of her speech, whose first frame it read 70-440 ms late. The traces cannot tell the network's delay from the gateway's, so they count. Only 7 were in the zone's loss |
+| `audio_disorder` | The start of a greeting never arrived, probably lost in the network |
 | p90 of 731 ms | The reply is sent at 631 ms, 7 ms over the limit. The way to the caller and back takes the other 91 ms, against 49 in `peak` at `2d1d90fc`. Here every generator sends to every gateway, so the tunnels batch less; that is a guess |
 | p90 of 2.7 s in the shortage | The controllers that first measured 150% shed a part of their calls. That left the others under the threshold, and the pool overloaded |
 | Refusals in the growth | The pools' limit, from 200 s on. They were 59% busy over the whole run |
+| 4,055 changes of controller before any fault | Waves left one or two controllers whose acknowledgements were late. Whether those moves help is not measured |
 
 ## The question for a quarter of the size
 
 That build lacked the later fixes to the apology, to the hang-up and to three causes of `talk_overs`. Those faults appear almost only on separate hosts that lose CPU.
 Do they remain in the final code? A quarter of the machines, with the same load on each, can tell.
+
+`363443b6` played 10,000 SIP calls on 67 machines, which lost 8-11% of their CPU at the median. One run, **invalid**: 12 of 20 generators dropped outgoing packets, and the figures include them.
+
+| | 10,000 calls at `363443b6` | 40,000 at `78f9e407`, all generators |
+|---|---|---|
+| Dropped; shed | **2**; 901 | 32; 2,616 |
+| `talk_overs` | **1** in 0.5 million turns | 173 in 2.0 million |
+| Other violations | 0, with 74,771 frames that the network lost | 1 |
+| p50, p90, p99 outside faults, ms | 553, **719**, 2,265 | 574, 738, 2,294 |
+| p90 in the shortage, ms | 2,034 | 2,687 on valid generators |
+| Stutter; its floor | **7.2%**; 4.5% | 6.1%; 2.9% |
+| Served or holding a callback | 99.96% | 99.94% on valid generators |
+| A silent gateway's new leg: p50, p90, p99 in s | 0.7, 1.0, 3.0 | 0.7, 1.2, 3.0 |
+
+**Answer.** Both faults are rarer, but the runs do not isolate the product's fixes: the checker's rules for the apology and for a packet's delay changed too, and the cluster was smaller.
+Both drops were shed calls. One heard the apology 4.7 s after her turn, and the other was shed in mid-turn.
