@@ -134,6 +134,7 @@ Entries describe the code at the time they were written. The [manual](../README.
 
 - [Scripted audio](scripted-audio.md): words encoded in the samples.
 - [The load generator](load-generator.md): callers who react only to what they hear.
+- [One call host](one-call-host.md): text conversations on the real call.
 - [Callers' facts](callers-answer-from-facts.md): simulated callers who answer truthfully.
 - [Noisy machines](noisy-machines.md): making one machine behave like many.
 - [A late generator](late-generator.md): violations that the measurement causes.
