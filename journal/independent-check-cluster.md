@@ -49,8 +49,21 @@ None paid wrongly or lost an acknowledged frame.
 | With a zone cut off, the slowest report took 44 to 52 s. The first guess was [the lease](bugs/executor-lease-outlasted-its-holder.md), but a run with the shorter lease still took 50 s. Each request waited 2 s for every silent controller before it in the list | Both fixed. Trying hosts that are up first took one seed from 32 s to 8 s, in one run each |
 | Reports can still take 50 s in a partition: a probe that the claims system left unanswered just before its recovery holds the executor for 30 s | Within the promise |
 | [A gateway's earlier failure parks a deferred payout](bugs/failed-gateway-parks-a-later-deferral.md) that the caller was promised | Open, with a test |
-| A zone was cut off 0.3 s before the end of the agent's goodbye. The caller heard all of it, but the log has the call as lost | Open; seen once |
+| A zone was cut off 0.3 s before the end of the agent's goodbye. The caller heard all of it, but the log has the call as lost | Open, without a test; see the last repeat |
 | A replica whose group has retired is restarted for a moment, until its supervisor has read the table too | Harmless. The check ignores a replica that runs for under 2 s |
 
 Four mistakes were the check's own. Its caller answered the question for a security code with her policy number, and answered a repeated offer with a "yes" that it counted as a courtesy.
 It also expected a refusal to name a key instead of its section. And until the last repeat, every partition also cut the archive off, because `nft` merged two comparisons of ports.
+
+## The last repeat
+On the product code of `8ca25d32`, in 9 minutes, with seeds from 779433. No payout was wrong or repeated.
+
+| Scenario | Calls | Result |
+|---|---|---|
+| `membership` | 65 | Passed. The slowest join took 2.4 s |
+| `handover` | 62 | Passed |
+| `reports` | 135 | Passed. 84 reports, the slowest 38 s after the recovery |
+| `executor` | 138 | **Failed** on 3 calls, with 57 deferred payouts in the run |
+
+One call was the known deferral after a gateway's failure. In the other two, the gateway's host was cut off or killed just as the agent hung up, after its whole goodbye, so the log has
+them as lost. That race had been seen before, but not its consequence: a payout that the caller was promised is parked, and she is notified.
