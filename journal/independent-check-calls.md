@@ -85,4 +85,4 @@ All ran on four cores of a machine with a load average of 80 or more, two or thr
 | | Busy 382863 and redirect 762874, with throttled links | 9. A third run at 66% (247367) passed, after a pool shortage had halved its calls |
 | `285ec26a`, with the fixes of 1 to 6 | `run_call_checks.sh`, 11 minutes | Seven of nine passed. `stalls` 517971 had the 12 s silence and no SIP payout, and queue with `outages` 946361 the false report about the filler |
 | Between `064ffda9` and `363443b6` | The same | Five passed. `stalls` 47075 had the false stale audio and no SIP payout. Both `pool` runs (701936, 364493) had the apology's overlap, and apologies at the end of a turn, which `cb813d6b` had just allowed. Queue with `outages` 828099 had SIP calls that got only a `BYE` after 14 s without any gateway, as documented. The last two are now excused |
-| `8f023402`, the final product code | The same | Both `pool` runs (958831, 830772) had `talk_overs`, 10 and 20 reports. **New:** those examined are over a shed caller's typed number, for up to 38 frames at a time; the inferred cause is that each key counts as a brief sound for the apology. `stalls` 344506 had one turn without a reply in 10 s. Five others passed, and `starvation` 628112 ended after this was written |
+| `8f023402`, the final product code | The same | Both `pool` runs (958831, 830772) had `talk_overs`, 10 and 20 reports. **New:** the apology played on over three shed callers' typed numbers, for 87 to 152 frames; the inferred cause is that each key counts as a brief sound. In `stalls` 344506, one SIP turn of 420 again got no reply for 12 s after a move. Six runs passed |
