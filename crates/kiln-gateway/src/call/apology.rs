@@ -6,10 +6,6 @@ use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 /// The gateway cannot tell where a sentence ends, so the prompt waits for a long silence.
 pub(super) const MIN_SILENCE: Duration = Duration::from_millis(4100);
-/// The prompt plays on through sounds of this total length, such as a cough, which would otherwise pause it for `MIN_SILENCE`.
-const MAX_OVERLAP: Duration = Duration::from_millis(300);
-/// A frame that follows the last one by more than this starts audio again, and so needs `MIN_SILENCE`.
-const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(45);
 const MAX_DELAY: Duration = Duration::from_secs(30);
 /// The same in a shed call, whose caller may have begun a long account. The client retains 55 s.
 const MAX_FINAL_DELAY: Duration = Duration::from_secs(50);
@@ -23,9 +19,6 @@ const MAX_SUPPRESSED_PACKET_AGE: Duration = Duration::from_secs(4);
 pub(super) struct Apology {
     pub due_at: Timestamp,
     next_index: usize,
-    played_at: Option<Timestamp>,
-    /// What has played during the caller's sounds since her last `MIN_SILENCE`.
-    overlap: Duration,
     pub started_at: Timestamp,
     /// The controller has given the call up, so no other stream or controller will continue it.
     pub is_final: bool,
@@ -47,8 +40,6 @@ impl Apology {
         Self {
             due_at: now,
             next_index: 0,
-            played_at: None,
-            overlap: Duration::ZERO,
             started_at: now,
             is_final: false,
         }
@@ -74,7 +65,7 @@ impl Apology {
         self.next_index == frame_count
     }
 
-    /// Returns the step that is due in a prompt of `frame_count` frames. Speech pauses the prompt after `MAX_OVERLAP`,
+    /// Returns the step that is due in a prompt of `frame_count` frames. Speech pauses the prompt,
     /// and speech that continues until `MAX_DELAY` skips the rest. So does a hold, in which nothing is heard.
     pub fn poll_step(
         &mut self,
@@ -83,10 +74,7 @@ impl Apology {
         is_on_hold: bool,
         frame_count: usize,
     ) -> Option<Step> {
-        let may_continue = self.overlap < MAX_OVERLAP
-            && (self.played_at).is_some_and(|time| now - time <= MAX_FRAME_INTERVAL);
-        let must_wait = caller_silence < MIN_SILENCE && !may_continue;
-        if self.next_index < frame_count && (is_on_hold || must_wait) {
+        if self.next_index < frame_count && (is_on_hold || caller_silence < MIN_SILENCE) {
             let silent_at = now + MIN_SILENCE.saturating_sub(caller_silence);
             let max_delay = if self.is_final {
                 MAX_FINAL_DELAY
@@ -104,12 +92,6 @@ impl Apology {
         }
         let frame_index = self.next_index;
         self.next_index += 1;
-        self.played_at = Some(now);
-        self.overlap = match caller_silence {
-            silence if silence >= MIN_SILENCE => Duration::ZERO,
-            silence if silence < FRAME_DURATION => self.overlap + FRAME_DURATION,
-            _ => self.overlap,
-        };
         self.due_at += FRAME_DURATION;
         Some(match frame_index.checked_sub(frame_count) {
             None => Step::Play { frame_index },
@@ -126,13 +108,9 @@ mod tests {
 
     const START_MS: u64 = 100_000;
 
-    /// Returns the times of the frames of a prompt of `frame_count` frames, and then of its end.
+    /// Returns the times of a three-frame prompt's frames, and then of its end.
     /// The caller's audio arrives `slowdown` times slower than real time.
-    fn list_step_times_ms(
-        frame_count: usize,
-        slowdown: u32,
-        is_speaking: impl Fn(u64) -> bool,
-    ) -> Vec<u64> {
+    fn list_step_times_ms(slowdown: u32, is_speaking: impl Fn(u64) -> bool) -> Vec<u64> {
         let mut apology = Apology::new(Timestamp::from_millis(START_MS));
         let (mut times_ms, mut last_speech_at) = (Vec::new(), Timestamp::ZERO);
         for time_ms in (0..60_000).step_by(10) {
@@ -145,7 +123,7 @@ mod tests {
                 | Step::Finished {
                     elapsed_frame_count: 0,
                 },
-            ) = apology.poll_step(now, (now - last_speech_at) / slowdown, false, frame_count)
+            ) = apology.poll_step(now, (now - last_speech_at) / slowdown, false, 3)
             {
                 times_ms.push(time_ms);
             }
@@ -155,40 +133,32 @@ mod tests {
 
     #[test]
     fn prompt_plays_in_real_time_on_a_silent_line() {
-        assert_eq!(list_step_times_ms(3, 1, |_| false), [0, 20, 40, 60]);
+        assert_eq!(list_step_times_ms(1, |_| false), [0, 20, 40, 60]);
     }
 
     #[test]
     fn speech_pauses_the_prompt_and_a_pause_inside_a_number_does_not_resume_it() {
-        let times_ms =
-            list_step_times_ms(18, 1, |time_ms| matches!(time_ms, 30..=1000 | 5000..=6000));
-        assert_eq!(times_ms[15..], [300, 320, 10_100, 10_120]);
-    }
-
-    #[test]
-    fn one_brief_sound_does_not_pause_the_prompt_but_a_second_does() {
-        let get_end_ms = |is_speaking: fn(u64) -> bool| list_step_times_ms(50, 1, is_speaking)[50];
-        assert_eq!(get_end_ms(|time_ms| matches!(time_ms, 100..300)), 1000);
-        assert!(get_end_ms(|time_ms| matches!(time_ms, 100..300 | 400..600)) > 4600);
+        let times_ms = list_step_times_ms(1, |time_ms| matches!(time_ms, 30..=1000 | 5000..=6000));
+        assert_eq!(times_ms, [0, 20, 10_100, 10_120]);
     }
 
     #[test]
     #[should_panic(expected = "the caller hears nothing for 6 s")]
     fn known_issue_noise_after_a_turn_does_not_outlast_the_callers_timeout() {
-        let start_ms = list_step_times_ms(3, 1, |time_ms| matches!(time_ms, 0 | 3000..3200))[0];
+        let start_ms = list_step_times_ms(1, |time_ms| matches!(time_ms, 0 | 3000..3200))[0];
         assert!(start_ms < 6000, "the caller hears nothing for 6 s");
     }
 
     #[test]
     #[should_panic(expected = "the call ends without the prompt")]
     fn known_issue_caller_who_speaks_for_a_minute_hears_the_prompt() {
-        let times_ms = list_step_times_ms(3, 1, |time_ms| time_ms < 55_000);
+        let times_ms = list_step_times_ms(1, |time_ms| time_ms < 55_000);
         assert!(times_ms.len() == 4, "the call ends without the prompt");
     }
 
     #[test]
     fn delay_of_the_audio_does_not_count_as_silence() {
-        assert_eq!(list_step_times_ms(3, 2, |time_ms| time_ms == 0)[0], 8200);
+        assert_eq!(list_step_times_ms(2, |time_ms| time_ms == 0)[0], 8200);
     }
 
     #[test]
@@ -232,6 +202,6 @@ mod tests {
 
     #[test]
     fn continuous_speech_skips_the_prompt() {
-        assert_eq!(list_step_times_ms(3, 1, |_| true), [25_910]);
+        assert_eq!(list_step_times_ms(1, |_| true), [25_910]);
     }
 }
