@@ -58,7 +58,7 @@ With the round trip left out of the latency, all three proved a half or 70% with
 
 Still open, and rare:
 
-- Since `52926e30` the apology plays through 300 ms of sound. That is no start, but the check expects silence after 220 ms of speech, and reports `talk_overs` of 3 to 6 frames for some shed callers. The rule was left strict.
+- From `52926e30` the apology played through 300 ms of sound, and the check expects silence after 220 ms of speech. The rule was left strict, and that change was reverted once it also played over typed numbers.
 - A gateway that dies between an admission and the deletion leaves the callback, so she is called once more.
 - With one controller cut off and another behind 300 ms links, 2 of 592 turns got no reply for 10 s, although the third was healthy (`--faults degraded`, seed 380451).
 - A SIP caller whose carrier suppresses silence got no reply for 12 s, after her call moved just at the end of her word (`stalls` with line faults, seed 517971).

@@ -36,7 +36,7 @@ A word cannot continue after other audio, so the gateway reports each prompt, an
 
 | Cause of a drop | Change |
 |---|---|
-| A noise restarted the apology's wait of 4.1 s | The controller says whether her turn has ended, and the apology then starts at once. It plays through 300 ms of sound |
+| A noise restarted the apology's wait of 4.1 s | The controller says whether her turn has ended, and the apology then starts at once. Playing it through 300 ms of sound was reverted, because it then talked over her |
 | She was in a turn, whose end the gateway cannot recognize | A call that is short of `reasoning` or `tts` is shed at the end of its turn, or spared after 15 s |
 | She spoke for another 46 s | None. The gateway retains only 70 s, and a short disk or CPU cannot take her audio |
 

@@ -132,9 +132,16 @@ def test_sip_call_reaches_the_third_desk_and_a_failed_webhook_follows(tmp_path: 
             cluster.send_signal(name, signal.SIGKILL)
         receiver.is_down = False
         wait_until(lambda: len(receiver.events) == 4)
-        assert receiver.list_desks() == ["default", "housing", "night"]
-        last_event = list(receiver.events.values())[-1]
-        assert (last_event["type"], last_event["transfer"]["desk"]) == ("call.transferred", "night")
+        # Retries may arrive in any order, so only `attempt` orders the events.
+        assert {
+            (event["type"], event["transfer"]["attempt"], event["transfer"]["desk"])
+            for event in receiver.events.values()
+        } == {
+            ("call.transferring", 1, "default"),
+            ("call.transferring", 2, "housing"),
+            ("call.transferring", 3, "night"),
+            ("call.transferred", 3, "night"),
+        }
 
 
 def test_last_webhook_names_the_desk_that_answers_after_its_timeout(tmp_path: Path) -> None:
