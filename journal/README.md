@@ -16,6 +16,7 @@ Entries describe the code at the time they were written. The [manual](../README.
 - [Full size](full-size.md): where the time goes at 40,000 calls.
 - [The catastrophe](catastrophe.md): growth, a surge and three faults in one run, and what it showed.
 - [Network latency](network-latency.md): the latency goal with real round trips.
+- [The round's goals](round-goals.md): each goal beside its measured runs.
 - [Earlier results](earlier-results.md): figures of builds that have been replaced.
 
 ## Turns and playout
