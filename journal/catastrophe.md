@@ -135,3 +135,44 @@ Do they remain in the final code? A quarter of the machines, with the same load 
 
 **Answer.** Both faults are rarer, but the runs do not isolate the product's fixes: the checker's rules for the apology and for a packet's delay changed too, and the cluster was smaller.
 Both drops were shed calls. One heard the apology 4.7 s after her turn, and the other was shed in mid-turn.
+
+## On one machine
+
+The hour ran between network namespaces with TLS, on 12 of the 32 cores, which it kept 78-88% busy. The other cores were in use, so **2,400 calls is not the most that the machine carries**.
+Every node's cores paused for 30-200 ms, 3% of the time. The 12-minute run had a quiet machine to itself, with Unix sockets, its archive in memory and no hosts that join. Both are valid, and one run each.
+
+```sh
+GROW='10 240' CALLBACKS=1 RATED_CALLS=2400 benches/run_namespaces.sh 2400 OUTPUT none \
+    --workload workloads/catastrophe-hour.toml --duration-scale 1 --seed 4501
+kiln bench --workload workloads/catastrophe.toml --calls 12000 --transport sip --seed 4503 --set archive.directory=/dev/shm/archive
+```
+
+![Latency, load and outcomes in the hour](catastrophe-hour.svg)
+
+| | Goal | An hour, 2,400 calls, `78f9e407` | 12 minutes, 12,000 calls, `1e53bc5e` |
+|---|---|---|---|
+| Violations | 0 | 0 | 0 |
+| Dropped | 0 | **6** of 12,175 | **1** of 18,805 |
+| Shed, all while the pool was halved | | 415 | 2,548 |
+| p50, p90, p99 outside faults, ms | p90 660, p99 2,300 | 541, **683**, 2,240 | 514, 643, 2,236 |
+| p90 in the shortage, ms | | 945 | 860 |
+| Served or holding a callback within three attempts | 99.9% | **99.89%** | 100% |
+| Stutter | | 14.1% | 0 |
+| Approvals paid | 98% | 4,156 of 4,159 | 5,265 of 5,271 |
+
+Five of the hour's drops, and the other run's, were shed calls whose apology was late or incomplete. The sixth followed a transfer for which the benchmark has no desk.
+The hour's p90 and stutter follow the injected pauses. 17 people left the queue without a promise, and all but one of them were served later.
+
+| What happened to each of the hour's 13,777 people | Count |
+|---|---|
+| Admitted at once | 4,803 |
+| Refused, and admitted from the queue or by a redial | 128 |
+| Called back and served | 6,402 |
+| Shed, and served later | 415 |
+| Dropped, and served later | 6 |
+| Holding a callback at the end | 1,992 |
+| Still in the queue when the run ended | 30 |
+| Left the queue with nothing | 1 |
+
+After these runs, the apology was made to pause at any sound again, because [the independent check](independent-check-calls.md) found it playing over typed numbers.
+The two runs of later builds had it play through 300 ms of sound, so noise may now cause more drops than they show.
