@@ -56,3 +56,5 @@ The `cpu-shortage` runs are not comparable: the load on the cores differed, and 
 
 It was the figure. With one zone frozen and another's gateways paused for 12% of the time, both figures had a p99 of 33.9 s and no call was dropped. Calls left a slow gateway after the zone's return, and were timed from the fault's start.
 A slow gateway sends no silence, so they counted as silent legs too. Timed from the old gateway's last packet, `silent_leg_outage_ms` has a p99 of 1.0 s and a maximum of 2.0 s on the same seed.
+
+The figures after the changes include the apology that played through brief sounds, which was reverted later.
