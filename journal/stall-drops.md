@@ -58,3 +58,4 @@ It was the figure. With one zone frozen and another's gateways paused for 12% of
 A slow gateway sends no silence, so they counted as silent legs too. Timed from the old gateway's last packet, `silent_leg_outage_ms` has a p99 of 1.0 s and a maximum of 2.0 s on the same seed.
 
 The figures after the changes include the apology that played through brief sounds, which was reverted later.
+Audio must stop 200 ms after her speech begins, and a noise lasts as long, so no threshold spares the noise and keeps that promise.
