@@ -86,3 +86,9 @@ All ran on four cores of a machine with a load average of 80 or more, two or thr
 | `285ec26a`, with the fixes of 1 to 6 | `run_call_checks.sh`, 11 minutes | Seven of nine passed. `stalls` 517971 had the 12 s silence and no SIP payout, and queue with `outages` 946361 the false report about the filler |
 | Between `064ffda9` and `363443b6` | The same | Five passed. `stalls` 47075 had the false stale audio and no SIP payout. Both `pool` runs (701936, 364493) had the apology's overlap, and apologies at the end of a turn, which `cb813d6b` had just allowed. Queue with `outages` 828099 had SIP calls that got only a `BYE` after 14 s without any gateway, as documented. The last two are now excused |
 | `8f023402`, the final product code | The same | Both `pool` runs (958831, 830772) had `talk_overs`, 10 and 20 reports. **New:** the apology played on over three shed callers' typed numbers, for 87 to 152 frames; the inferred cause is that each key counts as a brief sound. In `stalls` 344506, one SIP turn of 420 again got no reply for 12 s after a move. Six runs passed |
+
+## After the revert of the apology's overlap
+
+Seven of the nine runs passed at `0d96bea7`, and none had `talk_overs`. `stalls` 722272 had one unanswered turn, as before. In the `pool` run with callbacks (170399),
+two paused `tts` workers exited with SIGHUP and did not return, so callers kept waiting; the signal's source is not traced.
+Of the four scenarios of `--pool`, `executor` 695437 again left one deferred payout to an operator.
